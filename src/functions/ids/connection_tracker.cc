@@ -268,7 +268,11 @@ Membership ConnectionTracker::apply_opening_segment(Inspection& inspection, Hand
   if (selects_answer && !peer.starts_at(packet.tcp_acknowledgement))
     flows_.restart_stream(flow, packet.flow, answerer, packet.tcp_acknowledgement);
   flow.is_opening = flow.is_reset = false;
+  // The answerer of a split handshake may have given it up, and sent another SYN.
+  const SequenceRange proposal = handshake.proposals[static_cast<int>(answerer)];
   handshake = {};
+  if (flow.is_normalized && !peer.starts_at(proposal.begin))
+    handshake.proposals[static_cast<int>(answerer)] = proposal;
   return Membership::kMember;
 }
 

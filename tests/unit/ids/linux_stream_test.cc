@@ -51,6 +51,18 @@ bool violates_allowlist(std::string_view stream) {
   return stream.size() > 4 && stream[4] == 'b' && stream[1] != 'a';
 }
 
+// Only a segment's first byte can be a 'd'. The last two rules act on packets, and not on flows.
+constexpr std::string_view kSegmentPassRules = R"(
+pass tcp any any -> any any (content:"d"; sid:1;)
+drop tcp-stream any any -> any any (content:"b"; offset:13; depth:1; sid:2;)
+drop tcp-pkt any any -> any any (content:"c"; depth:1; sid:3;)
+pass tcp-pkt any any -> any any (content:"d"; sid:4;)
+)";
+
+bool violates_segment_pass_rules(std::string_view stream) {
+  return stream.size() > 13 && stream[13] == 'b' && stream.find('d') > 13;
+}
+
 struct Scenario {
   bool is_server = false;  // Linux's role.
   bool is_ipv4 = false;
@@ -60,9 +72,12 @@ struct Scenario {
   // The peer sends more resets and bare SYNs, and the rules see only a server's bytes. The detector
   // gets each SYN of Linux, and forgets none.
   bool has_split_handshakes = false;
+  bool has_first_decoy_syn = false;  // It precedes the SYN of Linux.
+  bool has_segment_pass_rules = false;
 
   std::string make_rules() const {
     if (has_pass_rules) return std::string(kAllowlistRules);
+    if (has_segment_pass_rules) return std::string(kSegmentPassRules);
     return make_observing_rules(has_split_handshakes ? "flow:to_client; " : "");
   }
 
@@ -70,7 +85,8 @@ struct Scenario {
   int get_first_seed() const {
     return 1'000'000 * ((is_server ? 1 : 0) + (is_ipv4 ? 2 : 0) + (uses_syn_cookies ? 4 : 0) +
                         (has_small_buffers ? 8 : 0) + (has_pass_rules ? 16 : 0) +
-                        (has_split_handshakes ? 32 : 0));
+                        (has_split_handshakes ? 32 : 0) + (has_first_decoy_syn ? 64 : 0) +
+                        (has_segment_pass_rules ? 128 : 0));
   }
 };
 
@@ -151,6 +167,10 @@ class StreamTrial {
 
   TrialResult run_steps() {
     if (scenario_.has_split_handshakes) host_delivery_percent_ = 100;
+    if (scenario_.has_first_decoy_syn) {
+      const PacketBytes decoy = build_segment(kTcpSyn, origins_[0] - 1, 0);
+      detector_.send_packet(kIn, log_.emplace_back("peer, lost", decoy).second);
+    }
     const std::optional<Socket> listener = open_socket();
     for (int step = 0; step < 60; ++step) {
       poll_host(listener);
@@ -257,6 +277,8 @@ class StreamTrial {
     const std::size_t option_byte_count = data.size();
     for (std::uint32_t count = round_offset(draw_element({0, 5, 8, 8, 12})); count > 0; --count)
       data += static_cast<char>('a' + draw_number(kLetterCount));
+    if (scenario_.has_segment_pass_rules && data.size() > option_byte_count && draw_percent(25))
+      data[option_byte_count] = 'd';
     const std::uint32_t acknowledgement =
         draw_recent(acknowledgements_) + (draw_percent(10) ? draw_element({3, -3U}) : 0);
     return build_segment(flags, sequence, acknowledgement, data, option_byte_count,
@@ -413,6 +435,10 @@ class StreamTrial {
         result.has_read_uninspected_data |= violates_allowlist(bytes);
         continue;
       }
+      if (scenario_.has_segment_pass_rules) {
+        result.has_read_uninspected_data |= violates_segment_pass_rules(bytes);
+        continue;
+      }
       std::set<int> expected;
       for (int offset = 0; offset < std::ssize(bytes); ++offset)
         expected.insert(get_pair_signature(bytes, offset));
@@ -537,14 +563,18 @@ INSTANTIATE_TEST_SUITE_P(
                              .is_ipv4 = true,
                              .uses_syn_cookies = true,
                              .has_pass_rules = true},
-                    Scenario{.is_ipv4 = true, .has_split_handshakes = true}),
+                    Scenario{.is_ipv4 = true, .has_split_handshakes = true},
+                    Scenario{.has_split_handshakes = true, .has_first_decoy_syn = true},
+                    Scenario{.is_server = true, .is_ipv4 = true, .has_segment_pass_rules = true}),
     [](const testing::TestParamInfo<Scenario>& info) {
-      return fmt::format("{}{}{}{}{}{}", info.param.is_server ? "Server" : "Client",
+      return fmt::format("{}{}{}{}{}{}{}{}", info.param.is_server ? "Server" : "Client",
                          info.param.is_ipv4 ? "Ipv4" : "Ipv6",
                          info.param.uses_syn_cookies ? "SynCookies" : "",
                          info.param.has_small_buffers ? "SmallBuffers" : "",
                          info.param.has_pass_rules ? "PassRules" : "",
-                         info.param.has_split_handshakes ? "SplitHandshakes" : "");
+                         info.param.has_split_handshakes ? "SplitHandshakes" : "",
+                         info.param.has_first_decoy_syn ? "FirstDecoySyn" : "",
+                         info.param.has_segment_pass_rules ? "SegmentPassRules" : "");
     });
 
 }  // namespace

@@ -83,6 +83,22 @@ TEST(IdsLossyTransferTest, AbandonedFlowsThrottleNoLaterOne) {
   }
 }
 
+TEST(IdsLossyTransferTest, BytesBehindGapsEvictNoIdleFlow) {
+  Detector detector(make_evil_rule(),
+                    {kNormalizing.settings + "max_buffer_bytes_per_host = '512KiB'"});
+  Connection idle = open_connection(detector);
+  idle.write(detector, kOut, "evil sign");
+  detector.advance_time(std::chrono::seconds(2));
+  for (std::uint16_t port = 1; port <= 3; ++port) {
+    Connection connection = open_connection(detector, {kClient.address, port});
+    connection.sent_byte_counts = {0, 1};
+    connection.write(detector, kIn, std::string(250'000, '.'));
+  }
+  idle.write(detector, kOut, "ature");
+  EXPECT_EQ(detector.sum_counter("matches"), 1);
+  EXPECT_EQ(count_limit_anomalies(detector.take_events()), 0);
+}
+
 TEST(IdsLossyTransferTest, MatchesBehindAGapCannotMakeTheDetectorSkipIt) {
   Detector detector(make_evil_rule() + make_rule("tcp", R"(content:"!"; noalert;)", 2),
                     kNormalizing);

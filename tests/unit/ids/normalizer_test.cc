@@ -205,6 +205,30 @@ TEST_F(IdsNormalizerTest, NoDecoyMakesTheServerTheClientOfASplitHandshake) {
   }
 }
 
+// The server completes the handshake that the client has given up, and then splits the next one.
+TEST_F(IdsNormalizerTest, AnEarlierHandshakeDoesNotEraseTheClientsNextSyn) {
+  Detector directed(make_rule("tcp", R"(flow:to_client; content:"evil";)"), kNormalizing);
+  const Connection next{.initial_sequences = {7'000'000, 80'000'000}};
+  directed.send_batch({connection.make_segment(kOut, -1, "", kTcpSyn),
+                       connection.make_segment(kIn, -1, "", kTcpSyn),
+                       connection.make_segment(kOut, -1, "", kAnswerFlags),
+                       next.make_segment(kOut, -1, "", kTcpSyn),
+                       connection.make_segment(kIn, 0, "")});
+  next.open(directed, kIn);
+  EXPECT_EQ(trace_packets(directed, {next.make_segment(kIn, 0, "evil")}), "a");
+}
+
+// The roles are ambiguous, and `stream_size` follows the assumed ones.
+TEST_F(IdsNormalizerTest, ADecoyResetLeavesTheFirstSenderTheAssumedClient) {
+  Detector sized(make_rule("tcp", "stream_size:server,>,8; dsize:>0;"), kNormalizing);
+  Connection split{.remote = {kServer.address, 8080}};
+  sized.send_batch({split.make_segment(kOut, -1, "", kTcpSyn),
+                    split.make_segment(kIn, 0, "", kTcpRst | kTcpAck)});
+  split.open(sized, kIn);
+  split.write(sized, kIn, "a long response");
+  EXPECT_EQ(trace_packets(sized, {split.make_next_segment(kIn, ".")}), "a");
+}
+
 // The packets equal those of a split handshake in the other direction.
 TEST_F(IdsNormalizerTest, ADecoySynBetweenHighPortsHidesNoRuleAndEarnsNoPass) {
   const std::string rules =
