@@ -39,6 +39,8 @@ int rename(const char* from, const char* to) { return count_call(syscall(SYS_ren
 class SetCrashPoints(power_cut_test.SiteTest):
     def setUp(self) -> None:
         super().setUp()
+        self.config_path.write_text(power_cut_test.CONFIG.replace(
+            '"scan_detector"', '"scan_detector"\nblock_duration = "1h"'))  # Beyond the run's end.
         self.library_path = self.directory / "stop.so"
         subprocess.run(["clang-16", "-shared", "-fPIC", "-xc", "-", "-o", self.library_path],
                        input=LIBRARY_SOURCE, text=True, check=True)
@@ -46,7 +48,7 @@ class SetCrashPoints(power_cut_test.SiteTest):
         self.disk_path.mkdir()
         subprocess.run(["mkfs.ext4", "-q", self.image_path, "64M"], check=True)
         self.mount_disk()
-        self.addCleanup(subprocess.run, ["umount", "--lazy", self.disk_path], check=True)
+        self.addCleanup(subprocess.check_call, ["umount", "--lazy", self.disk_path])
 
     def mount_disk(self) -> None:
         subprocess.run(["mount", "-o", "loop,commit=600", self.image_path, self.disk_path],
