@@ -11,6 +11,8 @@ foreach(module api base packet config state net disk raft protocol store instanc
     export monitoring cli)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module})
 endforeach()
+# For SteppingClock.
+target_link_options(net_test PRIVATE LINKER:--wrap=_ZNSt6chrono3_V212steady_clock3nowEv)
 
 foreach(module runtime testing nat scan_detector rate_limiter ids verify traffic bench radius)
   chainkeeper_add_test(${module} unit/${module} chainkeeper_${module} chainkeeper_testing

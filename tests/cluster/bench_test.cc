@@ -94,6 +94,16 @@ TEST_F(BenchTest, VerifiesReturningSubscribersThroughTheLossOfAHost) {
   EXPECT_EQ(reattach["added"]["dropped"], 0);
   EXPECT_EQ(reattach["others"]["all"]["offered"], summary["packets"]["offered"]);
   EXPECT_GT(reattach["others"]["expiry"]["offered"], 0);
+  EXPECT_EQ(reattach["others"]["all"]["lost_before_stamp"], 0);
+  // An expired flow adds only drops for `no_mapping` to the intended ones.
+  const Json& drops = summary["drops"];
+  const auto count_drops = [&](const char* path) {
+    return drops.value(Json::json_pointer(path), 0);
+  };
+  EXPECT_EQ(reattach["others"]["all"]["dropped"],
+            count_drops("/nat/no_mapping") + count_drops("/rate_limiter/over_subscriber_rate") +
+                count_drops("/scan_detector/source_blocked"))
+      << drops;
 }
 
 TEST_F(BenchTest, VerifiesSessionsOfIdleAndActiveSubscribers) {

@@ -9,12 +9,13 @@ function(chainkeeper_add_fault_cases duration_seconds)
   endforeach()
 endfunction()
 
-# With the generated rules. A busy machine may shed packets.
+# With the generated rules. A whole trial fits the generators' queues, so only a stall of
+# FairQueue::kTimeout can lose a packet, which no busy machine excuses.
 function(chainkeeper_add_rehearsal faults)
   add_test(NAME ScaleRehearsal.${faults} COMMAND env -u CHAINKEEPER_CAPTURES
     ${PROJECT_SOURCE_DIR}/scripts/scale-rehearsal --program $<TARGET_FILE:chainkeeper>
     --emulator $<TARGET_FILE:link_emulator> --faults ${faults} --flows 2000 --rate 1000
-    --allow-loss ${ARGN})
+    ${ARGN})
   set_tests_properties(ScaleRehearsal.${faults} PROPERTIES SKIP_RETURN_CODE 77 PROCESSORS 4
     TIMEOUT 900 LABELS cluster)
 endfunction()

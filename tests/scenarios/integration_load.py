@@ -12,7 +12,7 @@ import ssl
 import subprocess
 import time
 from collections.abc import Awaitable, Callable
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack
 from ipaddress import IPv4Address
 from pathlib import Path
 from signal import SIGINT
@@ -89,9 +89,15 @@ class BenchmarkLoad(DeploymentTest):
 
 class ExportLoad(BenchmarkLoad):
     def read_metrics(self) -> str:
-        with suppress(OSError):  # HTTP 503, during a slow fsync.
-            return read_url(f"http://127.0.0.1:{self.metrics_port}/metrics")
-        return ""
+        """Repeats the request after an HTTP 503, which a slow fsync causes."""
+        deadline = time.monotonic() + 60
+        while True:
+            try:
+                return read_url(f"http://127.0.0.1:{self.metrics_port}/metrics")
+            except OSError:
+                if time.monotonic() > deadline:
+                    raise
+                time.sleep(0.02)
 
     def count_lines(self, *command: str | Path) -> int:
         with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
@@ -125,9 +131,12 @@ class ExportLoad(BenchmarkLoad):
         samples: dict[str, list[tuple[float, float]]] = {"syslog": [], "ipfix": []}
         while not self.list_trials():
             self.assertIsNone(self.benchmark.poll(), self.read_log())
+            request_time = time.monotonic()
             metrics = self.read_metrics()
+            wait_seconds = time.monotonic() - request_time  # The lag may have grown by as much.
             for name, values in samples.items():
-                values.append((sum_samples(metrics, f'export_lag_seconds{{destination="{name}'),
+                lag_seconds = sum_samples(metrics, f'export_lag_seconds{{destination="{name}')
+                values.append((lag_seconds + wait_seconds,
                                sum_samples(metrics, f'export_records_total{{destination="{name}')))
             time.sleep(1)
         for name, values in samples.items():

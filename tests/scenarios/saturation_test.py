@@ -3,7 +3,6 @@
 import os
 import select
 import socket
-import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -19,7 +18,7 @@ function = [{type = "rate_limiter", instances = 24}, {type = "scan_detector", in
 PACKETS_PER_SECOND = 500
 PACKET_COUNT = 20_000
 DRAIN_SECONDS = 20
-START_SECONDS = 120
+START_SECONDS = 600
 
 
 class SaturationTest(DeploymentTest):
@@ -28,15 +27,12 @@ class SaturationTest(DeploymentTest):
         config_path = self.directory / "chain.toml"
         config_path.write_text(CONFIG)
         self.addCleanup(self.run_command, "down", "--discard-state", expected_status=None)
-        try:
-            self.assertEqual(
-                self.start_command("up", "up", "--config", config_path).wait(START_SECONDS), 0)
-            self.start_gateway("--threads=1")
-        except (AssertionError, subprocess.TimeoutExpired) as error:
-            self.skipTest(f"the cluster did not start: {error}")
+        self.assertEqual(
+            self.start_command("up", "up", "--config", config_path).wait(START_SECONDS), 0)
+        self.start_gateway("--threads=1")
         # A stall ends with a burst of over 1,000 packets, which the default buffer cannot hold.
         self.router.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 25)
-        # On two CPUs the start alone can exceed START_SECONDS.
+        # On two CPUs the start alone can take minutes.
         cpus = sorted(os.sched_getaffinity(0))[-2:]
         for pid in (*read_pids(self.cluster_directory).values(), self.gateway.pid):
             for path in Path(f"/proc/{pid}/task").glob("*"):

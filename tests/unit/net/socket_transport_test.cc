@@ -14,6 +14,7 @@
 #include <spdlog/spdlog.h>
 
 #include "chainkeeper/config.h"
+#include "stepping_clock.h"
 #include "support/loopback_address.h"
 #include "support/raw_connection.h"
 
@@ -270,7 +271,7 @@ TEST_F(SocketTransportTest, MovesToTheConnectionOfALowerPeerAfterASimultaneousOp
   const FileDescriptor listener = open_stream_listener(kLoopback);
   const NodeId peer{1, get_local_address(listener)};
   const NodeId id = sender.transport->get_id();
-  const MonotonicTime start_time = get_monotonic_time();
+  std::optional<SteppingClock> clock(std::in_place);  // Makes the two opens simultaneous.
   sender.transport->send_message(peer, make_payload("first"));
   Connection connection(start_connection(id.address), /*lends_pages=*/false);
   connection.queue_message(Handshake(peer, id, nullptr).start());
@@ -283,7 +284,7 @@ TEST_F(SocketTransportTest, MovesToTheConnectionOfALowerPeerAfterASimultaneousOp
     return run_until([&] { return connection.flush() && sender.messages.size() > count; });
   };
   ASSERT_TRUE(send_request());
-  if (get_monotonic_time() - start_time > 500ms) GTEST_SKIP() << "the open was not simultaneous";
+  clock.reset();
 
   bool has_reply = false;
   for (int attempt = 0; attempt < 100 && !has_reply; ++attempt) {
@@ -658,7 +659,7 @@ TEST_F(ClusterKeyTest, AHungLoopNotifiesAPeerToWhichItHasSentNothing) {
 }
 
 TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
-  bool is_conclusive = true;
+  const SteppingClock clock;
   for (const bool is_truncated : {false, true}) {
     receiver.transport.emplace(kLoopback, false, key);
     const NodeId receiver_id = receiver.transport->get_id();
@@ -673,17 +674,18 @@ TEST_F(ClusterKeyTest, RecordedOrTruncatedGreetingsNeverPauseTheListener) {
     for (int index = 0; index < 258; ++index) {
       connections.emplace_back(start_connection(receiver_id.address), /*lends_pages=*/false);
       connections.back().queue_message(greeting);
-      ASSERT_TRUE(connections.back().flush());
-      if (connections.back().get_queued_byte_count() > 0) GTEST_SKIP() << "a connection was slow";
+      while (connections.back().get_queued_byte_count() > 0)
+        ASSERT_TRUE(connections.back().flush());
       const Duration max_wait = index == 0 || index == 257 ? 10ms : 0ms;
       for (int round = 0; round < 4; ++round) receiver.transport->run_once(receiver, max_wait);
       if (index == 0) connections.clear();  // The original.
     }
-    // The first call may read the challenge.
-    EXPECT_FALSE(connections.front().discard_input() && connections.front().discard_input());
-    is_conclusive &= get_monotonic_time() - start_time < 250ms;
+    for (int round = 0; connections.front().discard_input(); ++round) {
+      ASSERT_LT(round, 1000) << "the oldest connection stays open";
+      receiver.transport->run_once(receiver, 10ms);
+    }
+    EXPECT_LT(get_monotonic_time() - start_time, 250ms) << "a pause would have ended";
   }
-  if (!is_conclusive && !HasFailure()) GTEST_SKIP() << "a pause of 250 ms would have ended";
 }
 
 TEST_F(ClusterKeyTest, RefusesARecordedHandshake) {
