@@ -12,5 +12,20 @@
 
 **Cost.** A subscriber that starts while a stall's backlog drains has no share until it has drained.
 
-**Open.** With 32 partitions on 50 Mbit/s, earlier subscribers still wait up to 4 s. Probably each partition's minimum credit, a second of its part of the link, admits the flood before any packet waits.
-`KnownIssue.flood_earns_earlier_rates` expects that failure, and measures 5 to 11 s with all four functions and the gateway's default threads.
+## With 32 partitions on 50 Mbit/s
+
+Earlier subscribers still waited 3 to 11 s. Two amounts were per partition, although the partitions share the link. The detector's margin of 1 ms of cost was 3 s of one partition's part of it,
+and the minimum credits alone exceeded its rate. On a full uplink, the partitions now divide both, down to about ten packets and one packet.
+
+| The earlier subscribers' longest delay in the model, ms; by the link's queue | 5 ms | 30 ms | 100 ms |
+| --- | --- | --- | --- |
+| Before | Not run | 1,022 | 1,081 |
+| The margin alone | Over 3,000 | 286 | 436 |
+| Both | 483 | 103 | 100 |
+
+**Test.** `SlowUplinkTest.FloodOverManyPartitionsSparesEarlierSubscribers`. On real processes on a busy machine, the finder's case fell from 2.9 s to 0.6 to 0.8 s in three runs.
+
+**Cost.** The flood gets about 5% less of the link.
+
+**Open.** With a queue of 5 ms and a cluster that needs 15 to 50 ms, the model's delay is still seconds (`SlowUplinkKnownIssueTest`). Probably the partitions' resent segments, which are not paced, overflow the queue again.
+Counting a loss of over 20% as a full uplink gained little, and dividing the margin after any loss nothing.

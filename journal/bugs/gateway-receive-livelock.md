@@ -8,6 +8,7 @@
 was late, and the timeouts then took the whole budget. The priority of reading bought nothing, because the kernel dropped any subscriber's packets anyway.
 
 **Fix.** If the reads have not emptied the kernel's queue within 400 ms, `TurnBudget` suspends its bound for 4 s, or until that queue is empty.
+Every 250 ms of a suspension, the reads have priority for 15 ms of their time. A fixed phase of the suspension failed, because its turns last up to 50 ms and skipped it.
 
 | Attempt, offered 1.5 to 4 million packets/s; single runs on a busy machine | Forwarded |
 | --- | --- |
@@ -17,7 +18,8 @@ was late, and the timeouts then took the whole budget. The priority of reading b
 
 **Test.** `TurnBudgetTest.InputThatIsFasterThanReadingLeavesTheGoodputNearTheCapacity` and `BystandersAreSparedAgainOnceTheFloodCanBeRead`.
 
-**Cost.** A flood that falls to a readable rate, but stays above the capacity, costs bystanders packets for up to 4 s more.
+**Cost.** A flood that falls to a readable rate, but stays above the capacity, costs bystanders packets for about 0.3 s more (`TurnBudgetKnownIssueTest`), and for up to 4 s if it stays near the rate of the reads.
+The short attempts were tested only in the model. Their cost in goodput was not measured on a real thread.
 
 **What remains.** That goodput is the capacity with fair queues, about 0.6 of that without: `push_packet`, `pop_packet` and `get_account` miss the cache, and take 36% of the thread.
-So a thread that a disturbance has overloaded can stay so at a load between the two. One run forwarded 500,000 of 800,000 packets/s.
+So a thread that a disturbance has overloaded can stay so at a load between the two. One run forwarded 500,000 of 800,000 packets/s. `SaturatedThreadKnownIssueTest` expects that.

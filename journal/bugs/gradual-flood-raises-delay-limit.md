@@ -12,4 +12,6 @@
 
 **Cost.** A cluster whose delay rises by more than about 80 ms for another reason is tested at half the rate, repeatedly.
 
-**Open.** Such a flood still raises the limit to about 90 ms, and earns shares. In the model, light subscribers wait up to 0.3 s, and earlier downloads, whose shares are higher than the flooders', up to 4 s.
+**Open.** Such a flood still raises the limit to about 90 ms, and earns shares. In the model, light subscribers wait up to 0.3 s, and earlier downloads, whose shares are higher than the flooders', up to 4 s (`GradualFloodKnownIssueTest`).
+The downloads' wait may be inherent. Let subscribers raise their traffic slowly until the capacity is full, once as a flood and once as honest users. The gateway sees the same packets, the shares no longer fit,
+and the first history needs the newer shares lowered while the second needs the highest. A longer memory of the rates only needs a slower flood. Nobody else has checked this argument.

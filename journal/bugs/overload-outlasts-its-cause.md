@@ -29,4 +29,4 @@ about 78,000 packets/s, and its backlog had drained after 20 s. Before, it forwa
 
 Unequal rates also show while a partition runs at 98% after a stall: the worst of 14 edges waits 1.7 to 2.6 s longer than without credit. On 60 machines, one gateway reached 5.5 s where the median one had 1.8.
 Protecting the earlier load from the two ways of lowering the rate gained nothing. Adding a quarter of an edge's own wait to its limit gave 0.5 to 1.0 s, but a flood would then queue for seconds inside the cluster.
-A credit that the leader divides would do both.
+A credit that the leader divides would do both. `SharedHostKnownIssueTest` expects the unequal waits.

@@ -8,6 +8,14 @@ After a domain's cut at 3 Mpps, four gateways stayed 20 to 29 s behind although 
 **Cause.** Not established. Late packets wait in the gateway's queue (p99 2 s) and on its link (p99 178 ms), and not in the cluster. A gateway's spacing stayed below 31 ms, because `FrameSpacer` sees only the time of its own sends,
 and not that of the tunnel, which carries 20,000 packets/s. Whether the tunnel or the credit then limits the rate was not measured.
 
+**One cause, found in the model and fixed.** `ClusterCredit`'s rate is a mean over the thread's pauses, and unused credit expired after one pacing step. So a thread had that rate only while it ran.
+With 58% of its time lost in pauses of 58 ms on average, and a load of 70% of the rest, it dropped about a quarter of its packets; without any credit it dropped none. The credit of a pause now lasts until it is used,
+or until the cluster reports a queue or stalls. `DescheduledThreadTest` runs the first two seeds. Four of five drop nothing, and the third still sheds after pauses of about 0.5 s.
+Keeping all credit while the uplink is not full gained nothing, because the stream's window fills after each pause. Keeping only that of pauses within a backlog still shed in two seeds of five.
+Its cost: after a pause in a flood, others can wait for that long again inside the cluster.
+
+This needs a high rate per partition: with 8 partitions the model dropped nothing even before. So it probably does not explain the run above, which was not repeated.
+
 **To reproduce,** on each of the 500 machines, with its own `--role` and `--index`:
 
 ```sh

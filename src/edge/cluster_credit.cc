@@ -77,13 +77,23 @@ void ClusterCredit::poll(bool has_waiting_packets, MonotonicTime now) {
   const Duration elapsed = now - std::exchange(pacing_time_, now);
   const Duration horizon = get_horizon();
   const double rate = rate_ + to_seconds(get_min_cost()) / to_seconds(horizon);
-  paced_end_ = std::min(paced_end_, sent_.charged_cost + scale_duration(get_pacing_step(), rate)) +
-               scale_duration(std::min(elapsed, horizon), rate);
+  // Unused credit expires after a step, except for that of the thread's own pause. The rate is a
+  // mean that includes such pauses, so the thread needs that credit while it runs. A queue or a
+  // stall in the cluster cancels it.
+  if (has_queue(get_excess()) || sent_.charged_cost >= window_end_) pause_credit_end_ = {};
+  const Duration kept_end =
+      std::clamp(pause_credit_end_, sent_.charged_cost + scale_duration(get_pacing_step(), rate),
+                 sent_.charged_cost + scale_duration(horizon, rate));
+  paced_end_ = std::min(paced_end_, kept_end) + scale_duration(std::min(elapsed, horizon), rate);
+  if (now - previous_time > get_pacing_step()) pause_credit_end_ = paced_end_;
 }
 
-// The partitions of a gateway share its uplink, which may be far slower than an instance.
+// The partitions of a gateway share its uplink, which may be far slower than an instance. So
+// they also share its minimum, down to one packet each.
 Duration ClusterCredit::get_min_cost() const {
-  return is_uplink_full() ? kMinCostOnFullUplink : kMinCost;
+  if (!is_uplink_full()) return kMinCost;
+  return std::max(kMinCostOnFullUplink / static_cast<Duration::rep>(uplink_sharer_count_),
+                  get_base_cost(0));
 }
 
 bool ClusterCredit::is_uplink_full() const {

@@ -73,6 +73,9 @@ class ClusterCredit {
   // one only slightly.
   void record_full_uplink() { full_uplink_time_ = saturation_time_ = now_; }
   void record_lost_segments() { loss_time_ = full_uplink_time_ = saturation_time_ = now_; }
+  bool is_uplink_full() const;
+  // This many partitions of the thread, at least 1, have waiting packets and a full uplink.
+  void set_uplink_sharer_count(std::size_t count) { uplink_sharer_count_ = count; }
 
   void poll(bool has_waiting_packets, MonotonicTime now);
   // Without a waiting packet, no other poll is needed.
@@ -115,7 +118,6 @@ class ClusterCredit {
   }
   // `excess` is a delay less its limit.
   bool has_queue(Duration excess) const { return excess > -target_delay_ / 2; }
-  bool is_uplink_full() const;
   Duration get_excess() const;
   Duration get_min_cost() const;
   Duration get_pacing_step() const;
@@ -129,12 +131,14 @@ class ClusterCredit {
   Mark sent_;
   Duration window_end_ = kMinCost;  // Both are values of `sent_.charged_cost`.
   Duration paced_end_ = Duration::max();
-  MonotonicTime pacing_time_;  // When `paced_end_` was last raised.
+  Duration pause_credit_end_{};  // Its value after the last pause of the thread.
+  MonotonicTime pacing_time_;    // When `paced_end_` was last raised.
   Duration mean_reported_cost_{};
   Mark retired_;
   std::optional<MonotonicTime> retired_send_time_;  // Until the next poll.
   Duration target_delay_;
   Duration frame_spacing_{};
+  std::size_t uplink_sharer_count_ = 1;
   MonotonicTime now_;
   MonotonicTime saturation_time_ = MonotonicTime::min();
   MonotonicTime full_uplink_time_ = MonotonicTime::min();

@@ -91,6 +91,9 @@ MonotonicTime EdgeClient::poll_schedulers() {
   const std::size_t ready_count = std::ranges::count_if(partitions, [this](std::uint32_t index) {
     return get_queued_count(index) > 0 && has_capacity(index) && streams_[index].has_link_credit();
   });
+  const std::size_t sharer_count = std::ranges::count_if(partitions, [this](std::uint32_t index) {
+    return get_queued_count(index) > 0 && streams_[index].scheduler->get_credit().is_uplink_full();
+  });
   const Duration share = turn_budget_.get_share(std::max<std::size_t>(ready_count, 1));
   for (const std::uint32_t partition : partitions) {
     Stream& stream = streams_[partition];
@@ -108,6 +111,7 @@ MonotonicTime EdgeClient::poll_schedulers() {
     const auto can_send = [&] {
       return has_capacity(stream.partition) && stream.has_link_credit();
     };
+    scheduler.get_credit().set_uplink_sharer_count(std::max<std::size_t>(sharer_count, 1));
     scheduler.poll(now_, drop_packet);
     cost = {};
     const EdgeSequence appended = stream.appended;

@@ -25,6 +25,11 @@ class OverloadDetector {
     surplus_ += cost;
   }
 
+  // A full uplink is the bottleneck of `count` partitions together, which then share the margin.
+  void set_sharer_count(std::size_t count) {
+    min_margin_ = std::max(kMargin / static_cast<Duration::rep>(count), kMinSharedMargin);
+  }
+
   bool has_surge(Duration backlog) const { return surplus_ > get_margin(backlog); }
 
   // Outcomes have arrived after `gap`, and `backlog` remains. Returns whether that is an overload.
@@ -47,11 +52,14 @@ class OverloadDetector {
 
  private:
   static constexpr double kSurgeFactor = 1.25;
+  static constexpr Duration kMargin = 1ms;
+  static constexpr Duration kMinSharedMargin = 20us;  // About ten packets.
   static constexpr Duration kPeriod = 125ms;
 
   // Random variation stays below it.
-  static Duration get_margin(Duration backlog) { return 1ms + backlog / 8; }
+  Duration get_margin(Duration backlog) const { return min_margin_ + backlog / 8; }
 
+  Duration min_margin_ = kMargin;
   Duration surplus_{};  // What has arrived beyond kSurgeFactor times the earlier load.
   MonotonicTime arrival_time_;
   bool has_stalled_ = false;

@@ -237,6 +237,7 @@ void PacketScheduler::poll(MonotonicTime now, FairQueue::DropHandler drop_packet
   now_ = now;
   credit_.poll(/*has_waiting_packets=*/queued_count_ > 0, now);
   if (queued_count_ == 0) detector_ = {};
+  detector_.set_sharer_count(credit_.is_uplink_full() ? context_.partition_count : 1);
   if (gap_) record_delivery(*std::exchange(gap_, std::nullopt));
   if (is_overloaded_ && queued_count_ > 0) {
     backlog_time_ = now;

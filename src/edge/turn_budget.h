@@ -37,8 +37,7 @@ class TurnBudget {
     credit_ = std::min(std::clamp(credit_, {}, max_credit) + quantum + kIdleFactor * idle_duration,
                        max_credit);
     is_unsaturated_ = !std::exchange(has_old_input_, false) && credit_ == max_credit;
-    update_suspension(unfinished_read_duration > 0s ? unfinished_read_duration + forward_duration
-                                                    : 0s);
+    update_suspension(unfinished_read_duration, forward_duration);
   }
 
   // Returns whether a packet has waited in the kernel because the thread was paused, and not
@@ -81,19 +80,33 @@ class TurnBudget {
   static constexpr Duration kMaxCatchUpDuration = 400ms;
   static constexpr Duration kMaxLagPerTurn = 50ms;  // The rest of a longer one was a pause.
   static constexpr Duration kSuspensionDuration = 4s;
+  // A suspension has short attempts to catch up, which suffice well below the reads' rate.
+  static constexpr Duration kAttemptInterval = 250ms;
+  static constexpr Duration kAttemptReadDuration = 15ms;
   static constexpr Duration kSuspendedCredit = 20ms;  // More than the cost of a turn's input.
 
   // If the reads do not catch up although they have priority, the kernel drops any subscriber's
   // packets, and the bound only causes a receive livelock. It is then suspended, until the input is
-  // empty or the reads have their next attempt. `turn_duration` is 0 if no input has remained.
-  void update_suspension(Duration turn_duration) {
-    lag_duration_ =
-        turn_duration > 0s ? lag_duration_ + std::min(turn_duration, kMaxLagPerTurn) : 0s;
+  // empty or the reads have their next attempt. `read_duration` is 0 if no input has remained.
+  void update_suspension(Duration read_duration, Duration forward_duration) {
+    lag_duration_ = read_duration > 0s
+                        ? lag_duration_ + std::min(read_duration + forward_duration, kMaxLagPerTurn)
+                        : 0s;
     if (lag_duration_ >= kMaxCatchUpDuration + kSuspensionDuration) lag_duration_ = {};
-    if (lag_duration_ >= kMaxCatchUpDuration) credit_ = kSuspendedCredit;
+    if (lag_duration_ < kMaxCatchUpDuration) {
+      attempt_start_ = kMaxCatchUpDuration;
+      attempt_remainder_ = {};
+    } else if (lag_duration_ >= attempt_start_ + kAttemptInterval) {
+      attempt_start_ = lag_duration_;
+      attempt_remainder_ = kAttemptReadDuration;
+    } else if ((attempt_remainder_ -= read_duration) <= 0s) {
+      credit_ = kSuspendedCredit;
+    }
   }
 
   Duration lag_duration_{};
+  Duration attempt_start_{};  // A value of that.
+  Duration attempt_remainder_{};
   Duration credit_ = Duration::max();
   Duration turn_cost_{};
   bool is_exhausted_ = false;  // In this turn.

@@ -203,6 +203,12 @@ class Model {
   void stall_instance(Duration duration) {
     for (Leader& leader : leaders_) leader.stall_instance(now_ + duration);
   }
+  // Packets wait in the kernel meanwhile.
+  void pause_thread(Duration duration) {
+    now_ += duration;
+    source_time_ += duration;
+    turn_duration_ += duration;
+  }
   void limit_uplink(Duration packet_duration) {
     uplink_.seconds_per_byte = to_seconds(packet_duration) / kUplinkBytesPerPacket;
     uplink_.max_wait = settings_.uplink_queue;

@@ -220,6 +220,65 @@ TEST(SlowUplinkTest, FloodEarnsNoSharesBeforeItIsDetected) {
   EXPECT_LT(std::ranges::max(earlier.delays), 1s);
 }
 
+// Returns the longest delay of 50 subscribers with 2,000 packets/s, while 500 new ones offer 2.4
+// times the rate of an uplink of 50 Mbit/s.
+Duration measure_delay_on_shared_uplink(const Settings& settings) {
+  Model model(settings);
+  model.limit_uplink(/*packet_duration=*/40us);
+  Source& earlier = model.add_source(0x6440'0000, 50, 0.02, /*payload_byte_count=*/100);
+  model.run_for(2s);
+  Source& flood = model.add_source(0x6450'0000, 500, 0.12, /*payload_byte_count=*/1200);
+  model.run_for(3s);
+  EXPECT_GT(flood.forwarded_count, 3 * 4000);  // The link has room for about 4,700 per second.
+  earlier.load = flood.load = 0;
+  model.run_for(1s);
+  return std::ranges::max(earlier.delays);
+}
+
+TEST(SlowUplinkTest, FloodOverManyPartitionsSparesEarlierSubscribers) {
+  for (const Duration queue : {5ms, 30ms, 100ms}) {
+    EXPECT_LT(measure_delay_on_shared_uplink({.uplink_queue = queue, .partition_count = 32}), 500ms)
+        << "a queue of " << queue / 1ms << " ms";
+  }
+}
+
+// An expected failure. Resent segments are not paced, and overflow the queue again.
+TEST(SlowUplinkKnownIssueTest, ShortQueueBeforeASlowClusterSparesEarlierSubscribers) {
+  EXPECT_GT(measure_delay_on_shared_uplink(
+                {.cluster_delay = 50ms, .uplink_queue = 5ms, .partition_count = 32}),
+            1s)
+      << "the known issue is gone";
+}
+
+// The load takes 70% of the time that the thread has.
+TEST(DescheduledThreadTest, LosesNothingBelowItsRemainingCapacity) {
+  for (const std::uint64_t seed : {1, 2}) {
+    Model model({.bottleneck = Bottleneck::kThread, .path_delay = 4ms, .cluster_delay = 20ms});
+    Source& source = model.add_source(0x6440'0000, 5000, 0.3);
+    model.run_for(2s);
+    std::mt19937_64 random(seed);
+    std::exponential_distribution<double> factors;
+    for (const MonotonicTime end = model.get_time() + 8s; model.get_time() < end;) {
+      model.run_for(scale_duration(42ms, factors(random)));
+      model.pause_thread(scale_duration(58ms, factors(random)));
+    }
+    EXPECT_EQ(source.dropped_count, 0) << "seed " << seed;
+  }
+}
+
+// An expected failure. A classified packet costs so much that the thread stays overloaded.
+TEST(SaturatedThreadKnownIssueTest, OverloadEndsOnceItsBacklogHasDrained) {
+  Model model({.bottleneck = Bottleneck::kThread});
+  Source& source = model.add_source(0x6440'0000, 5000, 0.8);
+  model.run_for(1s);
+  ASSERT_LT(model.get_pending_count(), 5000);
+  source.load = 1.2;
+  model.run_for(200ms);
+  source.load = 0.8;
+  model.run_for(2s);  // At the spare capacity, it would take 200 ms.
+  EXPECT_GT(model.get_pending_count(), 5000) << "the known issue is gone";
+}
+
 // Expected failures. Seed 44 exceeds the bounds above, and seed 1 only the promised 10 ms.
 using BottleneckKnownIssueTest = BottleneckTest;
 

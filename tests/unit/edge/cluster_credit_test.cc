@@ -62,6 +62,22 @@ TEST_P(SharedHostTest, OverloadEndsOnceItsBacklogHasDrained) {
 INSTANTIATE_TEST_SUITE_P(, SharedHostTest,
                          testing::Combine(testing::Values(1, 3, 14), testing::Values(2, 10, 30)));
 
+// An expected failure. Each edge scales its own rate, so nothing makes the rates equal.
+TEST(SharedHostKnownIssueTest, EdgesWaitAlikeNearFullLoad) {
+  const auto measure_max_delay = [](bool has_credit_limit) {
+    Model model({.edge_count = 3,
+                 .round_trip = 2ms,
+                 .batch_interval = 15ms,
+                 .mean_steal_duration = 12ms,
+                 .seed = 3},
+                has_credit_limit);
+    model.run_for(3s, 0.7);
+    model.stall_leader(400ms);
+    return model.run_for(10s, 0.98).back();
+  };
+  EXPECT_GT(measure_max_delay(true), measure_max_delay(false) + 250ms) << "the known issue is gone";
+}
+
 TEST(CostlyBatchTest, BacklogLeavesInLargeBatches) {
   Model model({.edge_count = 1,
                .frame_spacing = 0ms,

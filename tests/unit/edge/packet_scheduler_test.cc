@@ -60,6 +60,15 @@ class PacketSchedulerTest : public testing::Test, public Model {
     reset_counters();
   }
 
+  // The queue grows slowly enough for a mean of the delay to follow it.
+  void run_gradual_flood() {
+    causers.packets_per_second = 0.25 * kCapacity;
+    for (int step = 0; step < 100; ++step) {
+      run_for(100ms);
+      causers.packets_per_second *= step < 60 ? 1.01 : 1.04;
+    }
+  }
+
   void run_receivers() {
     receivers.packets_per_second = 500;
     run_for(1s);
@@ -571,16 +580,19 @@ TEST_F(PacketSchedulerTest, FloodThatStartsInAStallLeavesMemoryForBystanders) {
   EXPECT_EQ(browsers.counters.dropped_count + downloaders.counters.dropped_count, 0);
 }
 
-// The queue then grows slowly enough for a mean of the delay to follow it.
 TEST_F(PacketSchedulerTest, FloodThatRisesGraduallyWaitsAtTheEdge) {
-  causers.packets_per_second = 0.25 * kCapacity;
-  for (int step = 0; step < 100; ++step) {
-    run_for(100ms);
-    causers.packets_per_second *= step < 60 ? 1.01 : 1.04;
-  }
+  run_gradual_flood();
 
   // The flood has earned shares, so the highest ones, those of `downloaders`, are lowered.
   expect_protected(browsers, /*max_delay=*/500ms, /*max_late_share=*/1);
+}
+
+using GradualFloodKnownIssueTest = PacketSchedulerTest;
+
+// An expected failure.
+TEST_F(GradualFloodKnownIssueTest, EarlierDownloadsKeepTheirShares) {
+  run_gradual_flood();
+  EXPECT_GT(downloaders.counters.max_delay, 1s) << "the known issue is gone";
 }
 
 // It is no queue, although the leader reports it.

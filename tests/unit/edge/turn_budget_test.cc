@@ -87,6 +87,23 @@ class TurnBudgetTest : public testing::Test {
 
   void pause_for(Duration duration) { now_ += duration; }
 
+  // `bystanders` then has the packets from about 100 ms after `recovery_duration`.
+  void run_flood_that_becomes_readable(Duration unreadable_duration, Duration recovery_duration) {
+    run_for(999ms);
+    flood_interval = kReadDuration * 9 / 10;
+    run_for(unreadable_duration);
+    flood_interval = kForwardDuration / 3;
+    run_for(recovery_duration);
+    const Duration interval = std::exchange(bystander_interval, 100ms);
+    run_for(50ms);
+    bystanders = {};
+    bystander_interval = interval;
+    run_for(300ms);
+    bystander_interval = 60s;
+    run_for(50ms);
+    EXPECT_GT(bystanders.offered_count, 1000);
+  }
+
   Duration forward_duration = kForwardDuration;
   std::size_t kernel_queue_length = kMaxReadCount;
   Duration queue_duration{};
@@ -195,21 +212,16 @@ TEST_F(TurnBudgetTest, InputThatIsFasterThanReadingLeavesTheGoodputNearTheCapaci
 }
 
 TEST_F(TurnBudgetTest, BystandersAreSparedAgainOnceTheFloodCanBeRead) {
-  run_for(999ms);
-  flood_interval = kReadDuration * 9 / 10;
-  run_for(600ms);
-  flood_interval = kForwardDuration / 3;
-  run_for(4500ms);
-  const Duration interval = std::exchange(bystander_interval, 100ms);
-  run_for(50ms);
-  bystanders = {};
-  bystander_interval = interval;
-  run_for(300ms);
-  bystander_interval = 60s;
-  run_for(50ms);
-
-  EXPECT_GT(bystanders.offered_count, 1000);
+  run_flood_that_becomes_readable(600ms, /*recovery_duration=*/300ms);
   EXPECT_EQ(bystanders.forwarded_count, bystanders.offered_count);
+}
+
+using TurnBudgetKnownIssueTest = TurnBudgetTest;
+
+// An expected failure. Only an attempt shows that the reads can catch up.
+TEST_F(TurnBudgetKnownIssueTest, BystandersAreSparedAsSoonAsTheFloodCanBeRead) {
+  run_flood_that_becomes_readable(420ms, /*recovery_duration=*/0ms);
+  EXPECT_LT(bystanders.forwarded_count, bystanders.offered_count) << "the known issue is gone";
 }
 
 TEST_F(TurnBudgetTest, ThreadThatCatchesUpNearItsCapacityLosesNothing) {
