@@ -59,6 +59,10 @@ struct SteadyClock {
 
 inline constexpr Duration kProgressInterval = std::chrono::milliseconds(100);
 
+// A gateway holds a later fragment this long for the first one, which may have passed another
+// gateway. The fragment's `arrival_time` includes the hold.
+inline constexpr Duration kFragmentHoldTimeout = std::chrono::seconds(1);
+
 // For each phase of each function. If more are due, the next record follows at once.
 inline constexpr std::size_t kMaxTimersPerProgress = 1024;
 // A progress record also runs no further timer once its timers have visited this many rows of

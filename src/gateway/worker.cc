@@ -6,6 +6,7 @@
 #include <stdexcept>
 #include <thread>
 
+#include "chainkeeper/progress.h"
 #include "gateway/batched_udp_socket.h"
 #include "gateway/flow_hash.h"
 #include "packet/parser.h"
@@ -19,8 +20,6 @@ constexpr std::size_t kTotalQueueBytes = std::size_t{256} << 20U;
 constexpr std::size_t kTotalRetainedBytes = std::size_t{256} << 20U;  // As in EdgeOptions.
 constexpr std::size_t kMinPartitionQueueBytes = std::size_t{1} << 20U;
 constexpr Duration kMinReportedInputDelay = 10ms;
-// The first fragment may have passed another gateway, and a NAT forgets it after 2 s by default.
-constexpr Duration kFragmentHoldTimeout = 1s;
 constexpr Duration kBoardReportInterval = kEdgeStatusInterval / 2;
 // Bounds the effect of a kernel timestamp on another clock, as in a time namespace.
 constexpr Duration kMaxUnnoticedInputDelay = 2s;

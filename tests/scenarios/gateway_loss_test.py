@@ -108,7 +108,8 @@ class GatewayLossTest(DeploymentTest):
             forwarded += packet.payload
         self.assertEqual(forwarded[:200].strip(), b"forb")
 
-    def test_fragments_of_one_datagram_pass_two_gateways(self) -> None:
+    def start_two_gateways(self) -> list[tuple[socket.socket, tuple[str, int]]]:
+        """Returns the router and the address of each. `self.gateway` is the second one."""
         self.start_chain(("nat",))
         routes = [(self.router, self.gateway_address)]
         self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER))
@@ -116,7 +117,31 @@ class GatewayLossTest(DeploymentTest):
         self.start_gateway()
         routes.append((self.router, self.gateway_address))
         self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER))
+        return routes
 
+    def test_later_fragment_waits_for_the_paused_gateway_of_the_first(self) -> None:
+        routes = self.start_two_gateways()[::-1]
+        packet = Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(24), identification=7)
+        self.pause_processes("gateway")
+        for offset, (router, address) in zip((0, 16), routes):
+            router.sendto(INSIDE_HEADER + encode_fragment(packet, offset, 16), address)
+        wait_until(lambda: "unknown_fragment" in self.run_command("status", "--json"),
+                   "the NAT refused the later fragment")
+        self.gateway.send_signal(signal.SIGCONT)
+        for offset, (router, _) in zip((0, 16), routes):
+            router.settimeout(10)
+            self.assertEqual(router.recv(65536)[len(INSIDE_HEADER) + 7] * 8, offset)
+
+    def test_fragment_without_a_first_one_is_dropped_while_no_gateway_is_late(self) -> None:
+        self.start_chain(("nat",))
+        packet = Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(24), identification=7)
+        self.router.sendto(INSIDE_HEADER + encode_fragment(packet, 16, 16), self.gateway_address)
+        wait_until(lambda: "unknown_fragment" in json.dumps(self.read_counters()),
+                   "the gateway gave up on the fragment")
+        self.assertLess(self.read_counters()["early_fragments"]["timeout"], 30)
+
+    def test_fragments_of_one_datagram_pass_two_gateways(self) -> None:
+        routes = self.start_two_gateways()
         packet = Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(24), identification=7)
         for offset, (router, address) in zip((0, 16), routes):
             router.settimeout(10)

@@ -87,6 +87,30 @@ class PoolManagementTest(DeploymentTest):
         wait_until(has_answer, "the look-up had an answer")
         return holders or []
 
+    def test_plan_keeps_its_pool_when_an_added_limiter_with_its_name_assigns_another(self) -> None:
+        self.start_cluster(self.write_pool([OLD_PREFIX]), [])
+        self.start_gateway()
+        nat_text = self.config_path.read_text()
+        pool = f'[[function.pool]]\nname = "a"\npublic_prefixes = [{NEW_PREFIX}]\nplans = ["a"]\n'
+        first, second = (f'[[function]]\ntype = "rate_limiter"\nname = "{name}"\n'
+                         'plan = [{name = "a"}, {name = "b"}]\n' for name in ("first", "second"))
+
+        def reload_tables(text: str) -> None:
+            self.config_path.write_text(f"{nat_text}\n{text}")
+            self.run_command("reload", "--config", self.config_path)
+
+        reload_tables(first)
+        self.run_command("subscriber", "set-plan", "100.64.0.1", "a")
+        # As after an upgrade from 0.2.0, the NAT has no record of this plan's limiter.
+        self.run_command("command", "nat", "100.64.0.2", json.dumps(
+            {"action": "set_plan", "address": "100.64.0.2", "plan": "a"}))
+        reload_tables(pool + first)
+        reload_tables(pool + second + first)
+        for address in "100.64.0.1", "100.64.0.2":
+            self.run_command("subscriber", "set-plan", address, "b", "--function=second")
+            self.assertRegex(self.forward_packet(Packet(UDP, (address, 5000), SERVER)).source[0],
+                             r"^198\.18\.2\.")
+
     def test_prefix_is_added_drained_and_removed_under_traffic(self) -> None:
         self.start_cluster(self.write_pool([OLD_PREFIX, KEPT_PREFIX]), [])
         self.start_gateway("--threads=1")

@@ -27,11 +27,14 @@ const std::string* find_known_value(const std::vector<const std::string*>& value
 
 }  // namespace
 
-PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases)
+PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const AliasTable& aliases,
+                           const SessionTable& sessions)
     : config_(config),
       aliases_(aliases),
+      sessions_(sessions),
       plans_(setup, kPlanTableName, {.is_durable = true}),
-      limiter_plans_(setup, kLimiterPlanTableName, {.is_durable = true}) {
+      limiter_plans_(setup, kLimiterPlanTableName, {.is_durable = true}),
+      sole_limiter_(setup, "sole_limiter", {.is_durable = true}) {
   limiter_plans_.set_group_function([](const LimiterPlanKey& key) { return key.subscriber; });
 }
 
@@ -47,8 +50,8 @@ const PoolConfig& PoolSelector::select_among_pools(HostId subscriber) const {
   if (latest_plan != nullptr) {
     for (const auto& [limiter_name, names] : config_.chain_plans) {
       const LimiterPlan* row = limiter_plans_.peek({subscriber, hash_plan_name(limiter_name)});
-      if (row == nullptr || row->latest_plan != *latest_plan) continue;
-      if (const PoolConfig* pool = find_plan_pool(&row->plan)) return *pool;
+      const PoolConfig* pool = row != nullptr ? find_plan_pool(&row->plan) : nullptr;
+      if (pool != nullptr && is_valid(subscriber, *row)) return *pool;
     }
   }
   const IpAddress address = get_host_key(subscriber);
@@ -80,77 +83,124 @@ const std::string* PoolSelector::find_plan_name(const SessionReport& report) con
 }
 
 // As in the rate limiter, a request without a plan keeps that of the same owner.
-void PoolSelector::apply_report(const SessionReport& report) {
-  if (report.status == SessionStatus::kStop) return;
+void PoolSelector::apply_report(const SessionReport& report, Time command_cutoff) {
   const HostId subscriber = get_host_id(report.subscriber);
-  if (report.has_new_owner) erase_plan(subscriber);
+  limiter_plans_.visit_group(
+      subscriber, [&](const auto& row) { row->owner_hash = sessions_.hash_owner(subscriber); });
+  if (report.status == SessionStatus::kStop) return;
+  if (report.has_new_owner) erase_plan(subscriber, command_cutoff);
   const std::string* plan_name = find_plan_name(report);
   if (plan_name == nullptr) return;
   std::vector<Assignment> assignments;
   for (const auto& [limiter_name, names] : config_.chain_plans) {
+    const LimiterPlan* row = limiter_plans_.peek({subscriber, hash_plan_name(limiter_name)});
+    if (row != nullptr && row->command_time > command_cutoff) continue;
     if (const std::string* name = find_known_value(list_plan_values(report), names))
       assignments.push_back({limiter_name, *name});
   }
-  assign_plans(subscriber, assignments, *plan_name);
+  const std::optional<PlanHash> kept_plan = find_later_command_plan(subscriber, command_cutoff);
+  assign_plans(subscriber, assignments, kept_plan.value_or(hash_plan_name(*plan_name)), Time{});
 }
 
-void PoolSelector::assign_plans(HostId subscriber, const std::vector<Assignment>& assignments,
-                                std::string_view latest_plan_name) {
-  const PlanHash latest_plan = hash_plan_name(latest_plan_name);
-  const bool has_limiter_plans = erase_stale_limiter_plans(subscriber);
-  // A reload can add a limiter, so one limiter's assignment needs its row too.
-  if (has_limiter_plans || config_.chain_plans.size() > 1 || config_.pools.size() > 1) {
-    if (!has_limiter_plans) attribute_earlier_plan(subscriber, assignments);
-    for (const auto& [limiter_name, plan_name] : assignments) {
-      limiter_plans_.find_or_insert({subscriber, hash_plan_name(limiter_name)})->plan =
-          hash_plan_name(plan_name);
-    }
-    limiter_plans_.visit_group(subscriber,
-                               [&](const auto& row) { row->latest_plan = latest_plan; });
-  }
-  *plans_.find_or_insert(subscriber) = latest_plan;
-}
-
-// Returns whether `subscriber` has a valid row in limiter_plans_.
-bool PoolSelector::erase_stale_limiter_plans(HostId subscriber) {
-  const PlanHash* latest_plan = plans_.peek(subscriber);
-  bool has_valid_row = false;
+// Returns the plan of the latest command after `command_cutoff`.
+std::optional<PlanHash> PoolSelector::find_later_command_plan(HostId subscriber,
+                                                              Time command_cutoff) {
+  std::optional<PlanHash> plan;
   limiter_plans_.visit_group(subscriber, [&](const auto& row) {
-    const bool has_limiter = std::ranges::any_of(config_.chain_plans, [&](const auto& limiter) {
-      return hash_plan_name(limiter.first) == row.get_key().limiter_name_hash;
-    });
-    if (!has_limiter || latest_plan == nullptr || row->latest_plan != *latest_plan)
-      return row.erase();
-    has_valid_row = true;
+    // Commands can share a stamp time.
+    const bool is_latest =
+        plan && row->command_time == command_cutoff && row->plan == row->latest_plan;
+    if (row->command_time <= command_cutoff && !is_latest) return;
+    plan = row->plan;
+    command_cutoff = row->command_time;
   });
-  return has_valid_row;
+  return plan;
 }
 
-// Adds the limiter's row for a plan that is only in plans_. If a limiter of `assignments` has that
-// plan's name, it may be replacing that plan, which therefore gets no row.
+// A reload can add a limiter, so one limiter's assignment needs its row too.
+void PoolSelector::assign_plans(HostId subscriber, const std::vector<Assignment>& assignments,
+                                PlanHash latest_plan, Time command_time) {
+  erase_stale_limiter_plans(subscriber);
+  attribute_earlier_plan(subscriber, assignments);
+  for (const auto& [limiter_name, plan_name] : assignments) {
+    *limiter_plans_.find_or_insert({subscriber, hash_plan_name(limiter_name)}) = {
+        .plan = hash_plan_name(plan_name), .command_time = command_time};
+  }
+  set_latest_plan(subscriber, latest_plan);
+}
+
+void PoolSelector::set_latest_plan(HostId subscriber, PlanHash plan) {
+  *plans_.find_or_insert(subscriber) = plan;
+  limiter_plans_.visit_group(subscriber, [&](const auto& row) {
+    if (row.get_key().limiter_name_hash == hash_plan_name("") && row->plan != plan)
+      return row.erase();
+    row->latest_plan = plan;
+    row->owner_hash = sessions_.hash_owner(subscriber);
+  });
+}
+
+// An outdated restore erases the owner, and keeps the plans.
+bool PoolSelector::is_valid(HostId subscriber, const LimiterPlan& row) const {
+  const PlanHash* latest_plan = plans_.peek(subscriber);
+  const std::uint64_t owner_hash = sessions_.hash_owner(subscriber);
+  return latest_plan != nullptr && row.latest_plan == *latest_plan &&
+         (owner_hash == 0 || row.owner_hash == owner_hash);
+}
+
+void PoolSelector::erase_stale_limiter_plans(HostId subscriber) {
+  limiter_plans_.visit_group(subscriber, [&](const auto& row) {
+    const PlanHash name_hash = row.get_key().limiter_name_hash;
+    const bool has_limiter = std::ranges::any_of(config_.chain_plans, [&](const auto& limiter) {
+      return hash_plan_name(limiter.first) == name_hash;
+    });
+    if ((!has_limiter && name_hash != hash_plan_name("")) || !is_valid(subscriber, *row))
+      row.erase();
+  });
+}
+
+// Adds the limiter's row for a plan that is only in plans_. Unless its limiter is known, one of
+// `assignments` that has the plan's name may be replacing that plan, which therefore gets no row.
 void PoolSelector::attribute_earlier_plan(HostId subscriber,
                                           const std::vector<Assignment>& assignments) {
   const PlanHash* earlier_plan = plans_.peek(subscriber);
   if (earlier_plan == nullptr) return;
-  const std::string* owner_name = nullptr;
+  const PlanHash* sole_limiter = sole_limiter_.peek({});
+  std::optional<PlanHash> known_owner;
+  std::optional<PlanHash> first_owner;
+  bool may_be_replaced = false;
   for (const auto& [limiter_name, names] : config_.chain_plans) {
+    const PlanHash name_hash = hash_plan_name(limiter_name);
+    if (limiter_plans_.peek({subscriber, name_hash}) != nullptr) return;
     if (std::ranges::count(names, *earlier_plan, hash_plan_name) == 0) continue;
-    if (std::ranges::count(assignments, limiter_name, &Assignment::limiter_name) != 0) return;
-    if (owner_name == nullptr) owner_name = &limiter_name;
+    if (sole_limiter != nullptr && *sole_limiter == name_hash) known_owner = name_hash;
+    if (!first_owner) first_owner = name_hash;
+    may_be_replaced |=
+        std::ranges::count(assignments, limiter_name, &Assignment::limiter_name) != 0;
   }
-  if (owner_name != nullptr)
-    limiter_plans_.insert({subscriber, hash_plan_name(*owner_name)})->plan = *earlier_plan;
+  if (!known_owner && !may_be_replaced) known_owner = first_owner;
+  if (known_owner) limiter_plans_.insert({subscriber, *known_owner})->plan = *earlier_plan;
+}
+
+// `upgrade --finalize` and a restore are reloads, so the row precedes an added limiter.
+void PoolSelector::record_sole_limiter() {
+  if (config_.chain_plans.size() == 1 && plans_.get_row_count() != 0)
+    *sole_limiter_.find_or_insert({}) = hash_plan_name(config_.chain_plans.begin()->first);
 }
 
 // The command names no limiter. If it repeats an observed one, the limiters' rows stay valid.
-HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition) {
+HostId PoolSelector::execute_command(const Json& command, std::uint32_t partition, Time now) {
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
   erase_stale_limiter_plans(subscriber);
-  *plans_.find_or_insert(subscriber) = hash_plan_name(plan_name);
+  const PlanHash plan = hash_plan_name(plan_name);
+  *plans_.find_or_insert(subscriber) = plan;
+  erase_stale_limiter_plans(subscriber);
+  *limiter_plans_.find_or_insert({subscriber, hash_plan_name("")}) = {
+      plan, plan, sessions_.hash_owner(subscriber), now};
   return subscriber;
 }
 
-std::optional<HostId> PoolSelector::observe_command(const Json& command, std::uint32_t partition) {
+std::optional<HostId> PoolSelector::observe_command(const Json& command, std::uint32_t partition,
+                                                    Time now) {
   if (get_command_field(command, "action") != "set_plan") return std::nullopt;
   const auto plans = config_.chain_plans.find(get_command_field(command, "function"));
   if (plans == config_.chain_plans.end() ||
@@ -158,7 +208,7 @@ std::optional<HostId> PoolSelector::observe_command(const Json& command, std::ui
     return std::nullopt;
   }
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
-  assign_plans(subscriber, {{plans->first, plan_name}}, plan_name);
+  assign_plans(subscriber, {{plans->first, plan_name}}, hash_plan_name(plan_name), now);
   return subscriber;
 }
 
@@ -166,9 +216,13 @@ void PoolSelector::erase_former_subscribers(const detail::RangeTracker& ranges) 
   for (const HostId host : ranges.list_former_subscribers(plans_)) erase_plan(host);
 }
 
-void PoolSelector::erase_plan(HostId subscriber) {
+void PoolSelector::erase_plan(HostId subscriber, Time command_cutoff) {
+  limiter_plans_.visit_group(subscriber, [&](const auto& row) {
+    if (row->command_time <= command_cutoff) row.erase();
+  });
+  if (const auto plan = find_later_command_plan(subscriber, command_cutoff))
+    return set_latest_plan(subscriber, *plan);
   if (const auto row = plans_.find(subscriber)) row.erase();
-  limiter_plans_.visit_group(subscriber, [](const auto& row) { row.erase(); });
 }
 
 }  // namespace chainkeeper::nat

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <array>
-#include <chrono>
 #include <cstdint>
 
-#include "chainkeeper/session.h"
+#include "chainkeeper/detail/request_time.h"
 
 namespace chainkeeper::nat {
 
@@ -16,8 +15,17 @@ namespace chainkeeper::nat {
 class RequestHistory {
  public:
   bool precedes_last_change(const SessionReport& report) const {
-    return get_first_send_time(report) < send_time_;
+    return detail::get_first_send_time(report) < send_time_;
   }
+
+  // Returns whether the request would have been a copy for the session of the last change, had it
+  // not waited for longer than `retention`, for which an ended session has its row.
+  bool repeats_last_session(const SessionReport& report, Duration max_unstated_delay,
+                            Duration retention) const;
+
+  // Of the last `subscriber release`.
+  Time get_release_time() const { return release_time_; }
+  void set_release_time(Time time) { release_time_ = time; }
 
   // Returns whether the last Interim-Update of the session had the same attributes. A
   // retransmission changes only Acct-Delay-Time (RFC 2866 section 5.2).
@@ -34,13 +42,13 @@ class RequestHistory {
     bool operator==(const Interim&) const = default;
   };
 
-  // On the listener's clock, so a step of the client's clock does not change it.
-  static Time get_first_send_time(const SessionReport& report) {
-    return report.arrival_time - std::chrono::seconds(report.delay_seconds.value_or(0));
-  }
   static Interim describe_interim(const SessionReport& report);
 
   Time send_time_;
+  Time release_time_;
+  // Both are of the last change. The timestamp is 0 if it had none.
+  std::uint32_t session_id_ = 0;
+  std::uint32_t event_timestamp_ = 0;
   std::array<Interim, 5> interims_{};  // One for each bearer, the latest first.
 };
 

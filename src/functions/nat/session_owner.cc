@@ -169,6 +169,12 @@ bool SessionOwner::has_owner() const {
   return std::ranges::count(sessions_, State::kOpen, &Session::state) != 0;
 }
 
+std::uint64_t SessionOwner::hash_owner() const {
+  if (!get_imsi().empty()) return hash_bytes(get_text_bytes(get_imsi()));
+  const auto* session = std::ranges::find(sessions_, State::kOpen, &Session::state);
+  return session != sessions_.end() ? hash_value(std::array{session->id, session->start_time}) : 0;
+}
+
 SessionOwner::Session SessionOwner::make_session(std::uint64_t session_id, const Json& identity) {
   Session session{.id = static_cast<std::uint32_t>(session_id)};
   for (std::size_t index = 0; index < session.identity_hashes.size(); ++index) {

@@ -30,6 +30,8 @@ class SessionOwner {
   void stop_sessions(Time time);
 
   bool has_owner() const;
+  // Hashes the IMSI, or else the one open session.
+  std::uint64_t hash_owner() const;
   // It omits each attribute that does not fit the row.
   Json get_identity() const;
   std::string_view get_imsi() const { return identity_.get_imsi(); }

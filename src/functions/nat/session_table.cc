@@ -12,7 +12,6 @@ namespace chainkeeper::nat {
 namespace {
 
 constexpr Duration kVacancyRetention = std::chrono::minutes(10);
-constexpr Duration kHistoryRetention = std::chrono::hours(24);
 constexpr std::string_view kAccountingRecord = "accounting";
 
 void emit_session_record(std::string_view action, const std::string& subscriber,
@@ -61,8 +60,14 @@ SessionEffect SessionTable::admit_report(const SessionReport& report, Context& c
     bounded.arrival_time = std::min(report.arrival_time, context.get_time());
   const RequestHistory* stored_history = histories_.peek(subscriber);
   const RequestHistory history = stored_history != nullptr ? *stored_history : RequestHistory{};
+  if (history.get_release_time() > detail::get_command_cutoff(report, context))
+    return SessionEffect::kNone;
   // The last change has ended the sessions, and their row has expired since.
-  if (stored == nullptr && history.precedes_last_change(bounded)) return SessionEffect::kNone;
+  if (stored == nullptr &&
+      (history.precedes_last_change(bounded) ||
+       history.repeats_last_session(bounded, config_.max_unstated_delay, kVacancyRetention))) {
+    return SessionEffect::kNone;
+  }
   if (stored == nullptr && get_session_count() >= config_.max_sessions_per_partition) {
     throw InputError(
         fmt::format("the partition has {} sessions, the limit of max_sessions_per_partition",
@@ -74,18 +79,18 @@ SessionEffect SessionTable::admit_report(const SessionReport& report, Context& c
     write_row(subscriber, row, context);
   } else {
     admitted_row_ = row;
-    record_change(subscriber, bounded, context.get_time());
+    open_history(subscriber, context.get_time()).add_request(bounded);
   }
   return effect;
 }
 
 // The shorter retention bounds the table at twice max_sessions_per_partition.
-void SessionTable::record_change(HostId subscriber, const SessionReport& report, Time now) {
+RequestHistory& SessionTable::open_history(HostId subscriber, Time now) {
   const auto row = histories_.find_or_insert(subscriber, now);
-  row->add_request(report);
   const bool has_capacity = histories_.get_row_count() <= config_.max_sessions_per_partition;
-  row.set_deadline(
-      std::max(row.get_deadline(), now + (has_capacity ? kHistoryRetention : kVacancyRetention)));
+  row.set_deadline(std::max(row.get_deadline(),
+                            now + (has_capacity ? detail::kMaxRequestWait : kVacancyRetention)));
+  return *row;
 }
 
 void SessionTable::commit_report(const SessionReport& report, Context& context) {
@@ -97,6 +102,8 @@ void SessionTable::release_address(HostId subscriber, Context& context) {
   context.emit_record(
       kAccountingRecord,
       {{"status", "release"}, {"subscriber_ip", format_subscriber(config_.plan, subscriber)}});
+  if (context.has_live_clock())
+    open_history(subscriber, context.get_time()).set_release_time(context.get_time());
   if (const SessionOwner* stored = owners_.peek(subscriber)) {
     SessionOwner row = *stored;
     row.stop_sessions(context.get_time());
@@ -111,6 +118,11 @@ void SessionTable::erase_former_subscribers(const detail::RangeTracker& ranges) 
 void SessionTable::add_identity(HostId subscriber, Json& fields) const {
   if (const SessionOwner* row = owners_.peek(subscriber))
     fields["reported_identity"] = row->get_identity();
+}
+
+std::uint64_t SessionTable::hash_owner(HostId subscriber) const {
+  const SessionOwner* row = owners_.peek(subscriber);
+  return row != nullptr ? row->hash_owner() | 1U : 0;
 }
 
 std::uint32_t SessionTable::scan_owners(const SubscriberScan& scan,

@@ -42,13 +42,15 @@ class SessionTable {
 
   // Sets `fields["reported_identity"]` if `subscriber` has an owner.
   void add_identity(HostId subscriber, Json& fields) const;
+  // Returns 0 if `subscriber` has no owner. It changes only in commit_report and release_address.
+  std::uint64_t hash_owner(HostId subscriber) const;
   // Function::scan_subscribers for ScanSubject::kImsi.
   std::uint32_t scan_owners(const SubscriberScan& scan, std::vector<SubscriberCount>& counts) const;
 
  private:
   const SessionOwner* peek_row(HostId subscriber) const;
   void write_row(HostId subscriber, const SessionOwner& row, Context& context);
-  void record_change(HostId subscriber, const SessionReport& report, Time now);
+  RequestHistory& open_history(HostId subscriber, Time now);
   void archive_request(const SessionReport& report, Context& context) const;
 
   const NatConfig& config_;

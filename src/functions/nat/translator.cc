@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <functional>
+#include <utility>
 
 namespace chainkeeper::nat {
 namespace {
@@ -42,7 +43,7 @@ Translator::Translator(TableSetup& setup, const NatConfig& config, std::uint32_t
       partition_(partition),
       pool_(setup, config, partition),
       aliases_(setup, config, std::bind_front(&Translator::try_release_alias, this)),
-      selector_(setup, config, aliases_),
+      selector_(setup, config, aliases_, sessions_),
       sessions_(setup, config),
       quarantine_(setup, config),
       subscribers_(setup, config, partition, pool_, selector_, aliases_, sessions_, quarantine_),
@@ -92,6 +93,11 @@ void Translator::translate_packet(const Packet& packet, Context& context) {
 
 void Translator::drop_packet(const Packet& packet, DropReason reason, Context& context) {
   if (reason == DropReason::kPrivateDestination && has_listed_local_end(packet)) return;
+  // Until the progress passes the start of the fragment's hold, the first one can still follow.
+  if (reason == DropReason::kUnknownFragment &&
+      context.get_progress().complete_until <= packet.arrival_time - kFragmentHoldTimeout) {
+    return context.drop(reason, DropState::kEarlyFragment);
+  }
   const bool is_unreachable = reason == DropReason::kNoMapping && !packet.is_outbound();
   context.drop(reason, is_unreachable ? DropState::kUnreachable : DropState::kRefused);
   if (is_unreachable && packet.has_ports)
@@ -124,8 +130,9 @@ void Translator::translate_from_ipv6(const Packet& packet, const Prefix& prefix,
   if (const auto known_alias = aliases_.find_host_alias(host)) {
     alias.address = *known_alias;
   } else if (packet.is_icmp_error || packet.fragment_offset != 0) {
-    return context.drop(packet.is_icmp_error ? DropReason::kNoMapping
-                                             : DropReason::kUnknownFragment);
+    return drop_packet(view,
+                       packet.is_icmp_error ? DropReason::kNoMapping : DropReason::kUnknownFragment,
+                       context);
   } else {
     alias = aliases_.insert_host(host, context);
   }
@@ -246,11 +253,11 @@ void Translator::complete_timer(std::span<const OperationResult> results, Contex
 }
 
 void Translator::process_command(const Json& command, Context& context) {
-  apply_plan_change(selector_.execute_command(command, partition_), context);
+  apply_plan_change(selector_.execute_command(command, partition_, context.get_time()), context);
 }
 
 void Translator::observe_command(const Json& command, Context& context) {
-  if (const auto subscriber = selector_.observe_command(command, partition_))
+  if (const auto subscriber = selector_.observe_command(command, partition_, context.get_time()))
     apply_plan_change(*subscriber, context);
 }
 
@@ -285,6 +292,7 @@ void Translator::process_reload(Context& context) {
     sessions_.erase_former_subscribers(ranges_);
     selector_.erase_former_subscribers(ranges_);
   }
+  selector_.record_sole_limiter();
   drain_timers_.process_reload(context.get_time());
   subscribers_.update_block_drains(context.get_time());
   timeouts_.record_timeouts();
@@ -305,7 +313,7 @@ void Translator::process_release(const IpAddress& subscriber, Context& context) 
   if (const auto address = aliases_.find_subscriber_address(get_host_id(subscriber))) {
     release_translations(*address, context);
   }
-  selector_.erase_plan(get_host_id(subscriber));
+  selector_.erase_plan(get_host_id(subscriber), command_cutoff_);
   sessions_.release_address(get_host_id(subscriber), context);
   if (!context.has_live_clock()) return;
   const auto release_time = release_times_.find_or_insert(get_host_id(subscriber));
@@ -330,12 +338,17 @@ void Translator::release_translations(std::uint32_t address, Context& context) {
 SessionEffect Translator::admit_session(const SessionReport& report, Context& context) {
   if (report.has_address())
     context.add_dependent_hosts(get_subscriber_hosts(config_.plan, report.subscriber));
-  return sessions_.admit_report(report, context);
+  const SessionEffect effect = sessions_.admit_report(report, context);
+  if (effect == SessionEffect::kNone) return effect;
+  selector_.erase_stale_limiter_plans(get_host_id(report.subscriber));
+  command_cutoff_ = detail::get_command_cutoff(report, context);
+  return effect;
 }
 
 void Translator::process_session(const SessionReport& report, Context& context) {
+  const Time command_cutoff = std::exchange(command_cutoff_, kNever);
   sessions_.commit_report(report, context);
-  selector_.apply_report(report);
+  selector_.apply_report(report, command_cutoff);
   update_block_drains(get_host_id(report.subscriber), context.get_time());
 }
 

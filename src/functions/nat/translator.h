@@ -83,6 +83,7 @@ class Translator final : public Function {
   // A row lasts until no earlier packet can follow, so the edge timeout bounds the table.
   Table<HostId, Time> release_times_;
   detail::RangeTracker ranges_;
+  Time command_cutoff_ = kNever;  // Set only from admit_session to process_session.
 };
 
 }  // namespace chainkeeper::nat

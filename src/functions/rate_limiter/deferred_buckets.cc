@@ -15,14 +15,14 @@ DeferredBuckets::DeferredBuckets(TableSetup& setup, const Settings& settings,
   });
 }
 
-void DeferredBuckets::apply_change(const OperationResult& change) {
+void DeferredBuckets::apply_change(const OperationResult& change, const Context& context) {
   if (change.is<CreateBucket>()) {
     const auto operation = change.get_operation<CreateBucket>();
     buckets_.find_or_insert(operation.key)->bucket = operation.bucket;
   } else if (change.is<SetBucketLimit>()) {
     const auto operation = change.get_operation<SetBucketLimit>();
     if (const auto row = buckets_.find(operation.key))
-      row->bucket.set_limit(operation.limit, operation.time);
+      history_.set_limit(operation.key, row->bucket, operation.limit, operation.time, context);
   } else {
     erase_bucket(change.get_operation<EraseBucket>().key);
   }

@@ -47,7 +47,7 @@ class DeferredBuckets {
   DeferredBuckets(TableSetup& setup, const Settings& settings, const PlanAssignments& assignments);
 
   // Requires a BucketChange.
-  void apply_change(const OperationResult& change);
+  void apply_change(const OperationResult& change, const Context& context);
   void erase_bucket(const SubscriberKey& key);
 
   // Returns whether the subscriber has the tokens for `packet`, or nothing if it has no bucket. The

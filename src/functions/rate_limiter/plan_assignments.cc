@@ -16,6 +16,7 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
     : settings_(settings),
       partition_(partition),
       plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}),
+      command_times_(setup, kCommandTableName, {.is_durable = true}),
       ranges_(setup, settings.address_plan),
       publisher_(setup, settings) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
@@ -28,7 +29,13 @@ HostId PlanAssignments::execute_command(const Json& command, Context& context) {
   const auto [subscriber, plan_name] =
       parse_plan_command(command, settings_.address_plan, partition_);
   assign_plan(subscriber, plan_name, context);
+  *command_times_.find_or_insert(subscriber) = context.get_time();
   return subscriber;
+}
+
+bool PlanAssignments::has_command_after(HostId subscriber, Time time) const {
+  const Time* command_time = command_times_.peek(subscriber);
+  return command_time != nullptr && *command_time > time;
 }
 
 const std::string& PlanAssignments::select_plan_name(const SessionReport& report) const {
@@ -50,6 +57,7 @@ void PlanAssignments::assign_plan(HostId subscriber, const std::string& plan_nam
     throw InputError(fmt::format("the partition has {} assigned plans, the limit of max_buckets",
                                  plans_.get_row_count()));
   }
+  if (const auto command_time = command_times_.find(subscriber)) command_time.erase();
   if (*row == get_plan_tag(plan->id)) return;
   *row = get_plan_tag(plan->id);
   publish_change(subscriber, *row, context);
@@ -61,6 +69,7 @@ PlanTag PlanAssignments::get_plan(HostId subscriber) const {
 }
 
 void PlanAssignments::erase_assignment(HostId subscriber, Context& context) {
+  if (const auto command_time = command_times_.find(subscriber)) command_time.erase();
   const auto row = plans_.find(subscriber);
   if (!row) return;
   row.erase();

@@ -17,6 +17,7 @@ namespace chainkeeper::rate_limiter {
 class PlanAssignments {
  public:
   static constexpr std::string_view kTableName = "assigned_plans";
+  static constexpr std::string_view kCommandTableName = "plan_commands";
 
   PlanAssignments(TableSetup& setup, const Settings& settings, std::uint32_t partition);
 
@@ -29,6 +30,9 @@ class PlanAssignments {
 
   // Throws InputError, and then changes nothing.
   void assign_plan(HostId subscriber, const std::string& plan_name, Context& context);
+
+  // Returns whether the assignment is that of a command which was stamped after `time`.
+  bool has_command_after(HostId subscriber, Time time) const;
 
   std::size_t get_assignment_count() const { return plans_.get_row_count(); }
   PlanTag get_plan(HostId subscriber) const;
@@ -43,6 +47,7 @@ class PlanAssignments {
   const Settings& settings_;
   std::uint32_t partition_;
   Table<HostId, PlanTag> plans_;
+  Table<HostId, Time> command_times_;  // For each row of plans_ that a command has set.
   detail::RangeTracker ranges_;
   AssignmentPublisher publisher_;
 };

@@ -11,6 +11,7 @@
 
 #include "aggregate_policer.h"
 #include "assignment_directory.h"
+#include "chainkeeper/detail/request_time.h"
 #include "counters.h"
 #include "deferred_buckets.h"
 #include "error_policer.h"
@@ -124,7 +125,7 @@ class RateLimiter final : public Function {
       } else if (result.is<RequestPacketTokens>()) {
         is_granted = result.get_result<RequestPacketTokens>().value_or(false);
       } else {
-        deferred_buckets_.apply_change(result);
+        deferred_buckets_.apply_change(result, context);
       }
     }
     const auto operation = last.get_operation<PolicePacket>();
@@ -139,8 +140,8 @@ class RateLimiter final : public Function {
     }
   }
 
-  void complete_timer(std::span<const OperationResult> results, Context& /*context*/) override {
-    for (const OperationResult& result : results) deferred_buckets_.apply_change(result);
+  void complete_timer(std::span<const OperationResult> results, Context& context) override {
+    for (const OperationResult& result : results) deferred_buckets_.apply_change(result, context);
   }
 
   void process_reload(Context& context) override {
@@ -163,8 +164,14 @@ class RateLimiter final : public Function {
     apply_assignment(assignments_.execute_command(command, context), context);
   }
 
+  SessionEffect admit_session(const SessionReport& report, Context& context) override {
+    keeps_assignment_ = assignments_.has_command_after(settings_.get_subscriber(report.subscriber),
+                                                       detail::get_command_cutoff(report, context));
+    return SessionEffect::kHandover;
+  }
+
   void process_session(const SessionReport& report, Context& context) override {
-    if (report.status == SessionStatus::kStop) return;
+    if (std::exchange(keeps_assignment_, false) || report.status == SessionStatus::kStop) return;
     const HostId host = settings_.get_subscriber(report.subscriber);
     const std::string& plan_name = assignments_.select_plan_name(report);
     // A new owner inherits no plan, even if its own is unknown and therefore refused.
@@ -198,7 +205,8 @@ class RateLimiter final : public Function {
               subscribers_.find({settings_.get_subscriber(subscriber), direction}))
         row.erase();
     }
-    assignments_.erase_assignment(settings_.get_subscriber(subscriber), context);
+    if (!keeps_assignment_)
+      assignments_.erase_assignment(settings_.get_subscriber(subscriber), context);
   }
 
   void complete_release(const IpAddress& subscriber, std::span<const OperationResult> /*results*/,
@@ -355,17 +363,17 @@ class RateLimiter final : public Function {
   // A reload applies to the packets that are stamped after it. So it takes effect by `latest_time`,
   // from which they may have arrived.
   void apply_reloads(const SubscriberKey& key, Subscriber& subscriber, const Plan& plan,
-                     std::uint64_t generation, Time latest_time, Context& context) const {
+                     std::uint64_t generation, Time latest_time, Context& context) {
     if (subscriber.generation == generation && subscriber.bucket.get_limit() == plan.limit) return;
     apply_new_limits(key, subscriber, plan, generation, latest_time, context);
   }
 
   [[gnu::noinline]] void apply_new_limits(const SubscriberKey& key, Subscriber& subscriber,
                                           const Plan& plan, std::uint64_t generation,
-                                          Time latest_time, Context& context) const {
+                                          Time latest_time, Context& context) {
     const auto set_limit = [&](const RateLimit& limit, Time time) {
       if (subscriber.bucket.get_limit() == limit) return;
-      subscriber.bucket.set_limit(limit, time);
+      token_history_.set_limit(key, subscriber.bucket, limit, time, context);
       if (subscriber.is_deferred()) context.defer_operation(SetBucketLimit{{key}, limit, time});
     };
     while (subscriber.generation < generation) {
@@ -412,6 +420,8 @@ class RateLimiter final : public Function {
   PlanTable deferred_plans_;  // Counts the verdicts of the complete phase.
   ErrorPolicer error_policer_;
   Inspector inspector_{settings_, assignments_, subscribers_, deferred_buckets_.get_table()};
+  // The current request was sent before the subscriber's `set-plan`. False between two records.
+  bool keeps_assignment_ = false;
   std::pair<HostId, PlanTag> recent_plan_key_;
   const Plan* recent_plan_ = &settings_.get_plan({}, {});
 };
@@ -440,6 +450,7 @@ FunctionType make_rate_limiter_type() {
       .repartition_state =
           [](const SavedFunctionState& saved, const SavedFunctionState& next) {
             move_subscriber_rows(saved, next, rate_limiter::PlanAssignments::kTableName);
+            move_subscriber_rows(saved, next, rate_limiter::PlanAssignments::kCommandTableName);
             move_subscriber_rows(saved, next, rate_limiter::AssignmentPublisher::kTableName);
           },
       .retired_tables = rate_limiter::list_retired_tables(),

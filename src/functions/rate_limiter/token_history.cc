@@ -1,6 +1,7 @@
 #include "token_history.h"
 
 #include <chrono>
+#include <string>
 #include <utility>
 
 #include "refill.h"
@@ -58,27 +59,96 @@ TokenHistory::TokenHistory(TableSetup& setup, std::string_view table_name, Phase
                            std::uint32_t max_row_count)
     : pages_(setup, table_name,
              {.max_row_count = max_row_count, .phase = phase, .expiry = Expiry::kDeferred}),
+      changes_(setup, std::string(table_name) + "_limits",
+               {.max_row_count = max_row_count, .phase = phase, .expiry = Expiry::kDeferred}),
       exact_row_count_(max_row_count / 4 * 3) {
   pages_.set_expiry_handler([](const Table<PageKey, Page>::Row& page, const Context& context) {
     if (page->end_time > context.get_steady_clock().complete_until)
       page.set_deadline(to_deadline(page->end_time, context));
   });
+  changes_.set_expiry_handler([](const auto& change, const Context& context) {
+    if (change->time > context.get_steady_clock().complete_until)
+      change.set_deadline(to_deadline(change->time, context));
+  });
+}
+
+void TokenHistory::set_limit(const SubscriberKey& key, ArrivalBucket& bucket,
+                             const RateLimit& limit, Time time, const Context& context) {
+  const LimitChange change{bucket, limit, std::max(time, bucket.get_latest_arrival())};
+  bucket.set_limit(limit, time);
+  if (!context.has_live_clock() || change.time <= context.get_steady_clock().complete_until) return;
+  if (const auto row = changes_.find_or_insert(key)) {
+    *row = change;
+    row.set_deadline(to_deadline(change.time, context));
+  }
+}
+
+const TokenHistory::LimitChange* TokenHistory::find_later_change(const SubscriberKey& key,
+                                                                 const ArrivalBucket& bucket,
+                                                                 Time time) const {
+  if (changes_.get_row_count() == 0 || time >= bucket.get_latest_arrival()) return nullptr;
+  const LimitChange* change = changes_.peek(key);
+  return change != nullptr && time < change->time && change->next_limit == bucket.get_limit()
+             ? change
+             : nullptr;
+}
+
+// Returns how many fewer tokens the previous bucket passes on if a packet takes `count` of its
+// tokens, or nothing if it lacks them.
+std::optional<std::uint32_t> TokenHistory::count_carried_tokens(const SubscriberKey& key,
+                                                                const LimitChange& change,
+                                                                std::uint32_t count,
+                                                                Time time) const {
+  TokenBucket previous = change.previous.bucket_;
+  const auto count_remaining_tokens = [&] {
+    return std::min(previous.get_token_count(change.time), change.next_limit.burst_byte_count);
+  };
+  const std::uint64_t remaining_count = count_remaining_tokens();
+  if (!previous.try_take(count_new_tokens(key, change.previous, count, time),
+                         std::max(time, change.previous.get_latest_arrival()))) {
+    return std::nullopt;
+  }
+  return static_cast<std::uint32_t>(remaining_count - count_remaining_tokens());
+}
+
+std::uint32_t TokenHistory::count_new_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
+                                             std::uint32_t count, Time time) const {
+  return time < bucket.get_latest_arrival()
+             ? find_discarded_tokens(key, bucket, count, time).missing_count
+             : count;
 }
 
 bool TokenHistory::has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
                               const Packet& packet, const Context& context) const {
   const Time time = get_steady_arrival(packet, context);
-  const Time latest_arrival = bucket.get_latest_arrival();
-  const std::uint32_t missing_count =
-      time < latest_arrival
-          ? find_discarded_tokens(key, bucket, packet.ip_byte_count, time).missing_count
-          : packet.ip_byte_count;
-  return bucket.bucket_.get_token_count(std::max(time, latest_arrival)) >= missing_count;
+  const LimitChange* change = find_later_change(key, bucket, time);
+  if (change == nullptr) return has_tokens(key, bucket, packet.ip_byte_count, time);
+  const auto carried_count = count_carried_tokens(key, *change, packet.ip_byte_count, time);
+  return carried_count && has_tokens(key, bucket, *carried_count, change->time);
+}
+
+bool TokenHistory::has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
+                              std::uint32_t count, Time time) const {
+  return bucket.bucket_.get_token_count(std::max(time, bucket.get_latest_arrival())) >=
+         count_new_tokens(key, bucket, count, time);
 }
 
 bool TokenHistory::take_for_late_packet(const Update& update, std::uint32_t count, Time time) {
+  const LimitChange* change = find_later_change(update.key, update.bucket, time);
+  if (change == nullptr) [[likely]]
+    return take_tokens(update, count, time);
+  const auto carried_count = count_carried_tokens(update.key, *change, count, time);
+  if (!carried_count || !has_tokens(update.key, update.bucket, *carried_count, change->time))
+    return false;
+  const auto row = changes_.find(update.key);
+  return take_tokens({update.key, row->previous, update.context}, count, time) &&
+         (*carried_count == 0 || take_tokens(update, *carried_count, row->time));
+}
+
+bool TokenHistory::take_tokens(const Update& update, std::uint32_t count, Time time) {
   ArrivalBucket& bucket = update.bucket;
   const Time latest_arrival = bucket.get_latest_arrival();
+  if (time >= latest_arrival) return take_new_tokens(update, count, time);
   const auto [range, missing_count] = find_discarded_tokens(update.key, bucket, count, time);
   if (bucket.bucket_.get_token_count(latest_arrival) < missing_count) return false;
   if (range.begin < range.end) {

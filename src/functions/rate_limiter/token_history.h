@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <string_view>
 
@@ -17,6 +18,9 @@ namespace chainkeeper::rate_limiter {
 // not fit the bucket are in pages. A page has ranges of one aligned *cell* of positions, and passes
 // further ones on to the pages of its 16 parts. So the rows grow with the number of ranges, and a
 // search reads one page per level.
+//
+// After a change of a bucket's limit, the previous bucket stays for the packets that arrived before
+// the change. What they take from the tokens that it passed on, they also take from the new one.
 class TokenHistory {
  public:
   TokenHistory(TableSetup& setup, std::string_view table_name, Phase phase,
@@ -34,6 +38,10 @@ class TokenHistory {
     return take_new_tokens({key, bucket, context}, packet.ip_byte_count, time);
   }
 
+  // As ArrivalBucket::set_limit.
+  void set_limit(const SubscriberKey& key, ArrivalBucket& bucket, const RateLimit& limit, Time time,
+                 const Context& context);
+
   // Returns what try_take would.
   bool has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket, const Packet& packet,
                   const Context& context) const;
@@ -48,6 +56,12 @@ class TokenHistory {
     const SubscriberKey& key;
     ArrivalBucket& bucket;
     const Context& context;
+  };
+
+  struct LimitChange {
+    ArrivalBucket previous;
+    RateLimit next_limit;
+    Time time;
   };
 
   struct Range {
@@ -102,6 +116,16 @@ class TokenHistory {
   }
 
   bool take_for_late_packet(const Update& update, std::uint32_t count, Time time);
+  bool take_tokens(const Update& update, std::uint32_t count, Time time);
+  bool has_tokens(const SubscriberKey& key, const ArrivalBucket& bucket, std::uint32_t count,
+                  Time time) const;
+  const LimitChange* find_later_change(const SubscriberKey& key, const ArrivalBucket& bucket,
+                                       Time time) const;
+  std::optional<std::uint32_t> count_carried_tokens(const SubscriberKey& key,
+                                                    const LimitChange& change, std::uint32_t count,
+                                                    Time time) const;
+  std::uint32_t count_new_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
+                                 std::uint32_t count, Time time) const;
   Search find_discarded_tokens(const SubscriberKey& key, const ArrivalBucket& bucket,
                                std::uint32_t count, Time time) const;
   static Position get_open_begin(const ArrivalBucket& bucket);
@@ -116,7 +140,8 @@ class TokenHistory {
   bool insert_in_pages(Insertion& insertion, const Range& range, unsigned shift);
 
   Table<PageKey, Page> pages_;
-  std::uint32_t exact_row_count_;  // The remaining rows are for ranges that are large.
+  Table<SubscriberKey, LimitChange> changes_;  // The latest of each bucket.
+  std::uint32_t exact_row_count_;              // The remaining rows are for ranges that are large.
 };
 
 }  // namespace chainkeeper::rate_limiter

@@ -100,11 +100,16 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
 
 void CompletionHandler::complete_release(HostId subscriber,
                                          std::span<const OperationResult> results, Time now) {
+  Time command_cutoff = kNever;
   for (const OperationResult& result : results) {
+    if (result.is<KeepLaterBlock>())
+      command_cutoff = result.get_operation<KeepLaterBlock>().command_cutoff;
     if (!result.is<DiscardAttempt>()) continue;
     subscribers_.discard_attempt(result.get_operation<DiscardAttempt>().attempt);
   }
+  const std::optional<ImportBlock> block = subscribers_.find_manual_block(subscriber);
   subscribers_.forget_source(subscriber, now);
+  if (block && block->start > command_cutoff) subscribers_.execute(*block, now);
   block_filter_.forget_subscriber(subscriber);
 }
 

@@ -371,6 +371,16 @@ struct RestoreBlocks {
   static std::uint64_t get_shard_key() { return 0; }
 };
 
+// Makes a release keep a manual block that started after `command_cutoff`. It is always deferred.
+struct KeepLaterBlock {
+  static constexpr std::uint8_t kCode = 20;
+  using Result = bool;  // Never returned.
+
+  Time command_cutoff;
+
+  static std::uint64_t get_shard_key() { return 0; }
+};
+
 inline bool is_ipv4(HostId host) { return static_cast<std::uint64_t>(host) >= kFirstIpv4HostId; }
 
 }  // namespace chainkeeper::scan_detector

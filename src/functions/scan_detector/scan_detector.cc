@@ -4,6 +4,7 @@
 
 #include "attempt_tracker.h"
 #include "block_filter.h"
+#include "chainkeeper/detail/request_time.h"
 #include "completion_handler.h"
 #include "drop_counter.h"
 #include "events.h"
@@ -131,7 +132,18 @@ class ScanDetector final : public Function {
     reloads_.record_recovery(scope, context);
   }
 
+  SessionEffect admit_session(const SessionReport& report, Context& context) override {
+    command_cutoff_ = detail::get_command_cutoff(report, context);
+    return SessionEffect::kHandover;
+  }
+
+  void process_session(const SessionReport& /*report*/, Context& /*context*/) override {
+    command_cutoff_ = kNever;
+  }
+
   void process_release(const IpAddress& subscriber, Context& context) override {
+    if (command_cutoff_ < context.get_time())
+      context.defer_operation(KeepLaterBlock{command_cutoff_});
     reloads_.fetch_block(get_host_id(subscriber), context);
     subscriber_attempts_.release_subscriber(subscriber, context);
     outage_monitor_.forget_subscriber(get_host_id(subscriber));
@@ -189,6 +201,7 @@ class ScanDetector final : public Function {
   BlockFilter block_filter_;
   FragmentFilter fragment_filter_;
   CompletionHandler completion_handler_;
+  Time command_cutoff_ = kNever;  // Set only from admit_session to process_session.
   DropCounter drop_counter_;
 };
 

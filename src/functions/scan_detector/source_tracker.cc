@@ -246,6 +246,12 @@ std::optional<bool> SourceTracker::execute(const EndFormerBlocks& operation, Tim
   return std::nullopt;
 }
 
+std::optional<ImportBlock> SourceTracker::find_manual_block(HostId host) const {
+  const Block* block = manual_blocks_.peek(host);
+  if (block == nullptr) return std::nullopt;
+  return ImportBlock{{host}, block->start, block->end, block->window, BlockKind::kManual};
+}
+
 void SourceTracker::forget_source(HostId host, Time now) {
   if (const DetectionRow recent = recent_detections_.find(host)) recent.erase();
   if (const auto samples = samples_.find(host)) samples.erase();

@@ -46,6 +46,8 @@ class SourceTracker {
                           [&](const auto& block) { visit(block.get_key()); });
   }
 
+  std::optional<ImportBlock> find_manual_block(HostId host) const;
+
   // Requires a discard_attempt for each attempt of `host` that has no outcome.
   void forget_source(HostId host, Time now);
   void discard_attempt(AttemptId attempt) { refused_attempts_.erase(attempt); }

@@ -162,6 +162,12 @@ TEST_F(TwoLimiterPoolTest, AssignmentRecordsItsLimiterBeforeAReloadCanAddAnother
   EXPECT_EQ(count_rows("limiter_plans"), 1U);
 }
 
+TEST_F(TwoLimiterPoolTest, AssignmentInAChainWithOnePoolRecordsItsLimiter) {
+  start_limiters(make_config({"[[function]]\ntype = 'rate_limiter'\nplan = [{name = 'gold'}]"}));
+  set_plan("rate_limiter", "gold");
+  EXPECT_EQ(count_rows("limiter_plans"), 1U);
+}
+
 TEST_F(TwoLimiterPoolTest, RepeatOfACommandForTheNatKeepsTheLimitersPlans) {
   start_limiters(make_two_limiter_config());
   set_plan("second", "gold");

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <tuple>
 
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "delivery_model.h"
@@ -83,6 +84,59 @@ TEST_P(LimiterArrivalTest, AnyOrderKeepsTheBoundAndCostsConformingArrivalsNothin
   }
   EXPECT_LE(measure_passed_burst(packets, limit.bytes_per_ms), limit.burst);
   EXPECT_EQ(count_drops(conforming), 0U);
+}
+
+// The oracle is a plain bucket that gets the packets and the change in the order of their times.
+TEST_P(LimiterArrivalTest, PacketsThatWaitDuringAChangeOfPlanLoseNothingAndGainNothing) {
+  constexpr std::int64_t kChangeMs = 8000;
+  constexpr std::int64_t kEndMs = 2 * kChangeMs;
+  const std::array limits{limit, draw_limit()};
+  std::string keys = limit.format_keys();
+  for (const std::size_t index : {0, 1}) {
+    keys += fmt::format(
+        "[[function.plan]]\nname = '{}'\n{}{}", index, limits[index].format_keys(),
+        std::get<1>(GetParam()) ? "aggregate_rate = '10Gbit/s'\naggregate_burst = '1000MB'\n" : "");
+  }
+  LimiterChain chain(keys, "", /*partition_count=*/1);
+  chain.use_live_clock();
+  const auto set_plan = [&](const char* plan) {
+    chain.send_command("rate_limiter",
+                       {{"action", "set_plan"}, {"address", kSubscriber}, {"plan", plan}});
+  };
+  set_plan("0");
+  chain.hold_progress(chain.get_time());
+  const Time start_time = chain.get_time();
+  const auto send_packet = [&](const ModelPacket& packet) {
+    HarnessInput input = make_input(kSubscriber, packet.byte_count);
+    input.wait = chain.get_time() - start_time - packet.arrival_ms * 1ms;
+    return chain.send_batch({input}).at(0).is_forwarded;
+  };
+  std::vector<ModelPacket> waiting_packets;
+  std::int64_t token_count = limit.burst;
+  for (std::int64_t now_ms = 0; now_ms < kEndMs; now_ms += 10) {
+    const ModelLimit& current = limits[now_ms >= kChangeMs ? 1 : 0];
+    if (now_ms == kChangeMs) set_plan("1");
+    token_count = std::min(token_count, current.burst);
+    const ModelPacket packet{now_ms, random.draw_between(100, 1500)};
+    if (now_ms == 0 || (packet.byte_count <= token_count && random.draw_between(0, 9) != 0)) {
+      token_count -= packet.byte_count;
+      if (now_ms != 0 && random.draw_between(0, 1) == 0) {
+        waiting_packets.push_back(packet);
+      } else {
+        ASSERT_TRUE(send_packet(packet)) << now_ms;
+      }
+    }
+    chain.advance_time(10ms);
+    token_count = std::min(token_count + 10 * current.bytes_per_ms, current.burst);
+  }
+  chain.fail_over();
+  for (const ModelPacket& packet : waiting_packets)
+    ASSERT_TRUE(send_packet(packet)) << packet.arrival_ms;
+  EXPECT_LE(chain.drain_tokens(kSubscriber), token_count);
+  chain.hold_progress(kNever);
+  chain.advance_time(1min);
+  for (const char* table : {"token_history_limits", "aggregate_token_history_limits"})
+    EXPECT_EQ(chain.count_rows("rate_limiter", table), 0U) << table;
 }
 
 // The history of 2 GB of tokens spans several of its largest cells.
