@@ -25,6 +25,9 @@ enum class LinkFault : std::uint8_t {
   kDatagramsBlocked,  // TCP passes, but UDP does not.
 };
 
+// How many of its datagrams a usable link loses; see LossEstimate.
+enum class LinkLoss : std::uint8_t { kUnknown, kLight, kHeavy };
+
 struct FailedLink {
   NodeId peer;
   LinkFault fault = LinkFault::kSilent;

@@ -70,6 +70,7 @@ void PeerMonitor::Peer::count_answer() {
 
 // `count` heartbeats were lost before one that was answered. A long series is a cut.
 void PeerMonitor::Peer::record_lost_heartbeats(std::uint64_t count) {
+  loss.record_answer(count);
   if (count >= kMaxLostHeartbeatCount) return;
   if (count > 0) last_lost_heartbeat = datagram_heartbeat + count;
   lost_share += ((count > 0 ? 1 : 0) - lost_share) / kLossWeight;
@@ -90,6 +91,14 @@ bool PeerMonitor::is_congested(const NodeId& peer_id) {
 
 bool PeerMonitor::is_lossless(const NodeId& peer) {
   return use_peer({peer}).lost_share < kLosslessShare;
+}
+
+// Messages take a tunnel on a lossy link, and have their own timeouts, so only datagrams count.
+LinkLoss PeerMonitor::get_loss(const PeerLink& link) {
+  if (link.channel != Channel::kDatagrams) return LinkLoss::kUnknown;
+  const Peer& peer = use_peer(link);
+  if (peer.loss.is_heavy()) return LinkLoss::kHeavy;
+  return peer.loss.is_light() && !peer.is_lossy ? LinkLoss::kLight : LinkLoss::kUnknown;
 }
 
 bool PeerMonitor::has_recent_loss(const Peer& peer) const {
@@ -232,7 +241,7 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   std::erase_if(peers_, [&](const auto& entry) {
     const Peer& peer = entry.second;
     return now - local_stall - peer.last_use >
-           (peer.get_fault() ? kFailedLinkRetention : kUnusedPeerTimeout);
+           (peer.get_fault() || peer.loss.is_heavy() ? kFailedLinkRetention : kUnusedPeerTimeout);
   });
   const auto is_unused = [&](const auto& entry) {
     return now - local_stall - entry.second.last_use > kUnusedPeerTimeout;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/link_health.h"
+#include "protocol/loss_estimate.h"
 #include "protocol/queueing_delay.h"
 #include "protocol/stream_monitor.h"
 
@@ -35,6 +36,7 @@ class PeerMonitor {
   // A link can be neither: it has lost a few heartbeats, or has stopped losing them.
   bool is_losing_heartbeats(const NodeId& peer) { return has_recent_loss(use_peer({peer})); }
   bool is_lossless(const NodeId& peer);
+  LinkLoss get_loss(const PeerLink& link);
   bool is_prompt(const NodeId& peer) { return use_peer({peer}).stream->is_prompt(now_); }
   bool verify_prompt_stream(const NodeId& peer) { return verify({peer}) && is_prompt(peer); }
   // Returns whether the last answers of `peer` arrived only on its connection.
@@ -95,6 +97,7 @@ class PeerMonitor {
     int min_stride = 1;  // From the interval that it has named.
     std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
+    LossEstimate loss;
     Slowdown slowdown;
     QueueingDelay queueing;
     Duration timeout{};

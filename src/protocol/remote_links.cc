@@ -10,11 +10,15 @@ constexpr std::size_t kMaxQueriedLinkCount = 4096;
 
 }  // namespace
 
-LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query) {
+LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query, ProtocolVersion version) {
   if (query.links.size() > kMaxQueriedLinkCount) throw DecodeError("a query has too many links");
   LinkAnswer answer;
   for (const PeerLink& link : query.links) {
-    if (peers.verify(link)) answer.verified_links.insert(link);
+    if (!peers.verify(link)) continue;
+    answer.verified_links.insert(link);
+    const LinkLoss loss = peers.get_loss(link);
+    if (loss != LinkLoss::kUnknown && version >= answer.losses.kAddedVersion)
+      answer.losses.value[link] = loss;
   }
   return answer;
 }
@@ -22,13 +26,19 @@ LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query) {
 bool RemoteLinks::verify(const NodeId& store, const PeerLink& link, MonotonicTime now) {
   RemoteStore& remote = stores_[store];
   if (remote.request_times.size() < kMaxQueriedLinkCount) remote.request_times[link] = now;
-  return remote.verified_links.contains(link) && now - remote.answer_time < lifetime_;
+  return remote.answer.verified_links.contains(link) && now - remote.answer_time < lifetime_;
+}
+
+LinkLoss RemoteLinks::get_loss(const NodeId& store, const PeerLink& link) const {
+  const std::map<PeerLink, LinkLoss>& losses = stores_.at(store).answer.losses.value;
+  const auto found = losses.find(link);
+  return found == losses.end() ? LinkLoss::kUnknown : found->second;
 }
 
 void RemoteLinks::handle_answer(const NodeId& from, LinkAnswer answer, MonotonicTime now) {
   const auto found = stores_.find(from);
   if (found == stores_.end()) return;
-  found->second.verified_links = std::move(answer.verified_links);
+  found->second.answer = std::move(answer);
   found->second.answer_time = now;
 }
 

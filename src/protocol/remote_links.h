@@ -4,6 +4,7 @@
 #include <set>
 #include <vector>
 
+#include "base/added_field.h"
 #include "protocol/peer_monitor.h"
 
 namespace chainkeeper {
@@ -17,10 +18,11 @@ struct LinkQuery {
 struct LinkAnswer {
   static constexpr MessageType kType = MessageType::kLinkAnswer;
   std::set<PeerLink> verified_links;
+  AddedField<8, std::map<PeerLink, LinkLoss>> losses;  // The known ones of `verified_links`.
 };
 
-// Throws DecodeError.
-LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query);
+// `version` is that of the cluster. Throws DecodeError.
+LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query, ProtocolVersion version);
 
 // What the PeerMonitor of other nodes says. One query to a store node serves all groups,
 // and none is sent while nobody asks.
@@ -32,6 +34,8 @@ class RemoteLinks {
 
   // Returns whether `store` has just verified its `link`. Ask again until it has.
   bool verify(const NodeId& store, const PeerLink& link, MonotonicTime now);
+  // Requires that `verify` has just returned true.
+  LinkLoss get_loss(const NodeId& store, const PeerLink& link) const;
 
   void handle_answer(const NodeId& from, LinkAnswer answer, MonotonicTime now);
   void poll(MonotonicTime now);
@@ -39,7 +43,7 @@ class RemoteLinks {
  private:
   struct RemoteStore {
     std::map<PeerLink, MonotonicTime> request_times;
-    std::set<PeerLink> verified_links;
+    LinkAnswer answer;
     MonotonicTime answer_time;
   };
 

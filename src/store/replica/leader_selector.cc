@@ -80,7 +80,7 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     verify_instance_links(partition->get_assignment());
     eligible_instances_ = leader->get_dispatcher().list_eligible_instances();
   }
-  missing_links_ = list_missing_links();
+  update_impaired_links();
   prepare_handover(partition);
   if (transfer_request_ && now >= transfer_request_->deadline) transfer_request_.reset();
 
@@ -109,9 +109,10 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now,
                               faster_voter ? kSlowTransferTimeout : 0s);
   } else if (now - best_time_ >= kHandoverDelay) {
-    spdlog::warn("handing {} over to {}, because the link to {} has failed",
+    spdlog::warn("handing {} over to {}, because the link to {} {}",
                  store_.layout.format_group(group_), to_string(*successor),
-                 to_string(missing_links_.front().peer));
+                 to_string(impaired_links_.front().peer),
+                 missing_links_.empty() ? "loses most packets" : "has failed");
     best_time_ = now;
     raft_.transfer_leadership(*successor, now);
   }
@@ -176,16 +177,19 @@ void LeaderSelector::verify_instance_links(const InstanceAssignment& assignment)
   for (const NodeId& instance : std::views::join(assignment)) store_.peers.verify({instance});
 }
 
-// Returns the failed links that traffic waits for.
-std::vector<PeerLink> LeaderSelector::list_missing_links() {
-  std::vector<PeerLink> links;
+void LeaderSelector::update_impaired_links() {
+  missing_links_.clear();
+  impaired_links_.clear();
   const auto is_alive = [&](const NodeId& instance) { return store_.peers.is_alive(instance); };
   for (const std::vector<NodeId>& instances : eligible_instances_) {
     if (std::ranges::count_if(instances, is_alive) > 0) continue;
-    for (const NodeId& instance : instances) links.push_back({instance});
+    for (const NodeId& instance : instances) missing_links_.push_back({instance});
   }
   for (auto& [link, client] : clients_) {
-    if (store_.now >= client.wait_end || store_.peers.is_usable(link)) {
+    const LinkQuality quality =
+        store_.now < client.wait_end ? rate_own_link(link) : LinkQuality::kWorking;
+    if (quality == LinkQuality::kLossy) impaired_links_.push_back(link);
+    if (quality != LinkQuality::kFailed) {
       client.failure_time.reset();
       continue;
     }
@@ -193,9 +197,26 @@ std::vector<PeerLink> LeaderSelector::list_missing_links() {
     const bool is_slow_reader = group_.is_partition() && link.channel == Channel::kStream &&
                                 store_.peers.get_slowdown(link.peer).has_penalty;
     if (!is_slow_reader || store_.now - *client.failure_time >= kSlowReaderTimeout)
-      links.push_back(link);
+      missing_links_.push_back(link);
   }
-  return links;
+  impaired_links_.insert(impaired_links_.begin(), missing_links_.begin(), missing_links_.end());
+}
+
+// A link in doubt counts as working.
+LeaderSelector::LinkQuality LeaderSelector::rate_own_link(const PeerLink& link) const {
+  if (!store_.peers.is_usable(link)) return LinkQuality::kFailed;
+  return store_.peers.get_loss(link) == LinkLoss::kHeavy ? LinkQuality::kLossy
+                                                         : LinkQuality::kWorking;
+}
+
+// A link in doubt counts as failed. It is better than a lossy one only once that is measured.
+LeaderSelector::LinkQuality LeaderSelector::rate_remote_link(const NodeId& voter,
+                                                             const PeerLink& link) const {
+  if (!store_.remote_links.verify(voter, link, store_.now)) return LinkQuality::kFailed;
+  const LinkLoss loss = store_.remote_links.get_loss(voter, link);
+  const bool is_lossy = loss == LinkLoss::kHeavy || (loss == LinkLoss::kUnknown &&
+                                                     store_.peers.get_loss(link) == LinkLoss::kHeavy);
+  return is_lossy ? LinkQuality::kLossy : LinkQuality::kWorking;
 }
 
 // A connection that delivers nothing is seldom the only one. The followers therefore verify their
@@ -212,40 +233,38 @@ void LeaderSelector::prepare_handover(const PartitionState* partition) {
   if (!has_new_fault) return;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
     if (voter == store_.transport.get_id()) continue;
-    compute_coverage(partition, [&](const PeerLink& link) {
-      return store_.remote_links.verify(voter, link, store_.now);
-    });
+    compute_coverage(partition, [&](const PeerLink& link) { return rate_remote_link(voter, link); });
   }
 }
 
 // It asks about every link, so that all are verified at the same time.
 LeaderSelector::Coverage LeaderSelector::compute_coverage(const PartitionState* partition,
-                                                          const LinkPredicate& has_link) const {
-  const auto has_stream = [&](const NodeId& peer) { return has_link({peer}); };
+                                                          const LinkRater& rate_link) const {
+  const auto has_stream = [&](const NodeId& peer) { return rate_link({peer}) != LinkQuality::kFailed; };
   Coverage coverage{.can_commit = raft_.get_membership().has_quorum(has_stream)};
   for (const std::vector<NodeId>& instances : eligible_instances_) {
     coverage.can_commit &= std::ranges::count_if(instances, has_stream) > 0;
   }
   for (const PeerLink& link : list_clients(partition)) {
-    if (!has_link(link)) continue;
+    const LinkQuality quality = rate_link(link);
+    if (quality == LinkQuality::kFailed) continue;
+    if (link.channel == Channel::kDatagrams && quality == LinkQuality::kWorking)
+      ++coverage.working_edge_count;
     ++(link.channel == Channel::kDatagrams ? coverage.edge_count : coverage.other_client_count);
   }
   return coverage;
 }
 
-// A link in doubt counts as usable for this replica, and as failed for a follower.
 std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* partition) {
-  if (missing_links_.empty()) return std::nullopt;
+  if (impaired_links_.empty()) return std::nullopt;
   std::optional<NodeId> best_voter;
   Coverage best_coverage;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
-    const auto has_link = [&](const PeerLink& link) {
-      return store_.remote_links.verify(voter, link, store_.now);
-    };
-    if (voter == store_.transport.get_id() || std::ranges::none_of(missing_links_, has_link)) {
+    const auto rate_link = [&](const PeerLink& link) { return rate_remote_link(voter, link); };
+    const auto is_better = [&](const PeerLink& link) { return rate_link(link) > rate_own_link(link); };
+    if (voter == store_.transport.get_id() || std::ranges::none_of(impaired_links_, is_better))
       continue;
-    }
-    const Coverage coverage = compute_coverage(partition, has_link);
+    const Coverage coverage = compute_coverage(partition, rate_link);
     // Equal followers share the groups of a leader.
     if (coverage > best_coverage ||
         (coverage == best_coverage && hash_value(group_.index) % 2 == 0)) {
@@ -253,9 +272,9 @@ std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* p
       best_coverage = coverage;
     }
   }
-  const auto is_usable = [&](const PeerLink& link) { return store_.peers.is_usable(link); };
+  const auto rate_link = [&](const PeerLink& link) { return rate_own_link(link); };
   // This is computed without a candidate too, because the controller needs the failed links.
-  return best_coverage > compute_coverage(partition, is_usable) ? best_voter : std::nullopt;
+  return best_coverage > compute_coverage(partition, rate_link) ? best_voter : std::nullopt;
 }
 
 // The voters are in the controller's order of preference.
@@ -280,14 +299,15 @@ bool LeaderSelector::verify_transfer(const PartitionState* partition, TransferRe
                                   store_.get_usual_descheduled_percent(), store_.now)) {
     return false;
   }
-  const auto is_kept = [&](const PeerLink& link) {
-    if (!store_.peers.is_usable(link)) return true;
-    const bool is_verified = store_.remote_links.verify(request.target, link, store_.now);
-    if (!is_verified) request.unverified_link = link;
-    return is_verified;
+  const auto check_link = [&](const PeerLink& link) {
+    const LinkQuality quality = rate_own_link(link);
+    if (quality != LinkQuality::kFailed && rate_remote_link(request.target, link) < quality)
+      request.unverified_link = link;
+    return quality;
   };
   const std::optional<PeerLink> previous = std::exchange(request.unverified_link, std::nullopt);
-  if (!previous || is_kept(*previous)) compute_coverage(partition, is_kept);
+  if (previous) check_link(*previous);
+  if (!request.unverified_link) compute_coverage(partition, check_link);
   return !request.unverified_link;
 }
 

@@ -16,8 +16,8 @@ namespace chainkeeper {
 
 // Keeps a group's leadership on a replica that reaches the peers that the traffic needs: the edges
 // and instances of a partition, or the instances that use a shard. Raft itself ensures only that
-// the leader reaches a quorum. A leader hands over to a follower that reaches more of them, and
-// obeys the controller only if the target reaches all that it does, so leadership does not
+// the leader reaches a quorum. A leader hands over to a follower that reaches more of them, or
+// the same with much less loss, and obeys the controller only if the target reaches all that it does, so leadership does not
 // oscillate. A slow leader hands over at once, but on that condition if the leadership came back
 // after its last attempt. It is no target for a while.
 class LeaderSelector {
@@ -36,7 +36,8 @@ class LeaderSelector {
   void fill_report(const PartitionState* partition, ReplicaReport& report) const;
 
  private:
-  using LinkPredicate = std::function<bool(const PeerLink&)>;
+  enum class LinkQuality : std::uint8_t { kFailed, kLossy, kWorking };
+  using LinkRater = std::function<LinkQuality(const PeerLink&)>;
 
   struct Client {
     MonotonicTime contact_time;
@@ -48,6 +49,7 @@ class LeaderSelector {
   struct Coverage {
     bool can_commit = false;
     int edge_count = 0;
+    int working_edge_count = 0;  // Without those on a lossy link.
     int other_client_count = 0;
 
     friend auto operator<=>(const Coverage&, const Coverage&) = default;
@@ -64,9 +66,11 @@ class LeaderSelector {
   Client* find_or_add_client(const PeerLink& link, bool is_waiting);
   std::set<PeerLink> list_clients(const PartitionState* partition) const;
   void verify_instance_links(const InstanceAssignment& assignment);
-  std::vector<PeerLink> list_missing_links();
+  void update_impaired_links();
+  LinkQuality rate_own_link(const PeerLink& link) const;
+  LinkQuality rate_remote_link(const NodeId& voter, const PeerLink& link) const;
   void prepare_handover(const PartitionState* partition);
-  Coverage compute_coverage(const PartitionState* partition, const LinkPredicate& has_link) const;
+  Coverage compute_coverage(const PartitionState* partition, const LinkRater& rate_link) const;
   std::optional<NodeId> find_better_leader(const PartitionState* partition);
   std::optional<NodeId> find_faster_leader() const;
   void set_transfer_request(const NodeId& target);
@@ -83,7 +87,9 @@ class LeaderSelector {
   std::uint64_t heartbeat_count_ = 0;      // At the last poll.
   int failed_instance_count_ = 0;          // At the last poll.
   InstanceAssignment eligible_instances_;  // By segment.
+  // The links that traffic waits for. The controller adds a node only for a missing one.
   std::vector<PeerLink> missing_links_;
+  std::vector<PeerLink> impaired_links_;  // The missing ones, and then the lossy ones.
   MonotonicTime best_time_;  // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;
   SlowdownHistory slowdowns_;
