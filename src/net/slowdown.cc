@@ -20,15 +20,22 @@ bool Slowdown::should_yield_to(const Slowdown& other, int usual_percent) const {
 
 void SlowdownTracker::record_interval(Duration interval, Duration descheduled_time,
                                       MonotonicTime now) {
-  // A node that runs half of the time is then slow after 300 ms, and one pause of 130 ms is not.
+  // A node that runs half of the time is then slow after 300 ms.
   constexpr Duration kSmoothingTime = 400ms;
+  // One pause says little about the next second, so it moves no work away. A long one only keeps
+  // work from returning.
+  constexpr Duration kMaxCountedPause = 90ms;
+  constexpr Duration kPenalizedPause = 130ms;
   CHECK_INVARIANT(descheduled_time >= 0s && descheduled_time <= interval,
                   "descheduled_time is {} ns of {} ns", descheduled_time.count(), interval.count());
   descheduled_time_ += descheduled_time;
-  descheduled_share_ =
-      (descheduled_share_ * kSmoothingTime + descheduled_time) / (kSmoothingTime + interval);
+  const Duration running_time = interval - descheduled_time;
+  const Duration counted_time = std::min(descheduled_time, running_time + kMaxCountedPause);
+  descheduled_share_ = (descheduled_share_ * kSmoothingTime + counted_time) /
+                       (kSmoothingTime + running_time + counted_time);
   slowdown_.descheduled_percent = static_cast<std::uint8_t>(100 * descheduled_share_);
-  if (slowdown_.descheduled_percent >= kSlowPercent) penalty_.record_fault(now);
+  if (slowdown_.descheduled_percent >= kSlowPercent || descheduled_time > kPenalizedPause)
+    penalty_.record_fault(now);
   slowdown_.has_penalty = penalty_.is_active(now);
 }
 

@@ -14,9 +14,10 @@ constexpr Duration kQueryIntervalPerClient = 5ms;
 constexpr Duration kMaxSharedInterval = 1s;
 constexpr Duration kMaxQueryInterval = 100ms;
 // Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
-// answer that confirms the known leader therefore lengthens the interval by a small share, and the
-// same share of the time in which no reply is overdue shortens it.
-constexpr int kConfirmationDivisor = 32;
+// answer that confirms the known leader therefore lengthens the interval by a share, and a smaller
+// share of the time in which no reply is overdue shortens it.
+constexpr int kConfirmationDivisor = 4;
+constexpr int kIdleTimeDivisor = 32;
 constexpr Duration kMaxConfirmedInterval = 40ms;
 constexpr Duration kMinFollowerInterval = kMaxConfirmedInterval / 2;
 // Seeds are asked only once the known members have named no leader for this long. Otherwise every
@@ -73,7 +74,7 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   group.query_time = now;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
   group.confirmed_interval -=
-      std::min(group.confirmed_interval, (now - group.next_query_time) / kConfirmationDivisor);
+      std::min(group.confirmed_interval, (now - group.next_query_time) / kIdleTimeDivisor);
   if (!group.unresolved_time) group.unresolved_time = now;
   const bool is_confirmed = std::exchange(group.is_confirmed, false);
   if (is_confirmed && group.confirmed_interval >= kMinFollowerInterval) {

@@ -22,7 +22,9 @@ constexpr Duration kConnectionResetInterval = 500ms;
 // Two wrong suspicions within this time double a peer's timeout, and this long without one resets
 // it.
 constexpr Duration kFlapInterval = 2s;
-constexpr int kMaxTimeoutFactor = 16;
+// The batches of a busy cluster delay a probe by this much, which must not slow its failovers.
+constexpr Duration kToleratedStreamDelay = 10ms;
+constexpr std::uint64_t kLoadedProbeDivisor = 3;  // Pings per probe of a connection with a queue.
 // Heartbeats that have only the stream wait behind data.
 constexpr int kStreamTimeoutFactor = 8;
 // Datagrams are blocked if this many heartbeats in a row are answered only on the stream.
@@ -83,10 +85,10 @@ bool PeerMonitor::is_usable(const PeerLink& link) {
   return link.peer == transport_.get_id() || use_peer(link).is_usable(link.channel);
 }
 
-bool PeerMonitor::is_congested(const NodeId& peer_id) {
-  const Peer& peer = use_peer({peer_id});
-  return peer.stream->is_congested() && !peer.slowdown.has_penalty &&
-         !transport_.get_slowdown().has_penalty;
+Duration PeerMonitor::get_stream_delay(const NodeId& peer) {
+  const StreamMonitor& stream = *use_peer({peer}).stream;
+  return std::max({stream.get_probe_delay(now_), stream.get_queueing().get_delay(now_),
+                   stream.get_queueing().get_last_delay()});
 }
 
 bool PeerMonitor::is_lossless(const NodeId& peer) {
@@ -97,7 +99,9 @@ bool PeerMonitor::is_lossless(const NodeId& peer) {
 LinkLoss PeerMonitor::get_loss(const PeerLink& link) {
   if (link.channel != Channel::kDatagrams) return LinkLoss::kUnknown;
   const Peer& peer = use_peer(link);
-  if (peer.loss.is_heavy()) return LinkLoss::kHeavy;
+  // One answer of a peer that was silent can be all that a lossy link lets pass.
+  if (peer.loss.is_heavy() || now_ < peer.last_return + timeouts_.failure_timeout)
+    return LinkLoss::kHeavy;
   return peer.loss.is_light() && !peer.is_lossy ? LinkLoss::kLight : LinkLoss::kUnknown;
 }
 
@@ -210,6 +214,7 @@ void PeerMonitor::record_response(const NodeId& peer_id, MonotonicTime now) {
   Peer* peer = find_peer(peer_id.incarnation);
   if (peer == nullptr || peer->get_fault()) return;
   peer->last_answer = now;
+  peer->counted_stall = {};
   peer->has_response = true;
 }
 
@@ -223,6 +228,9 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
   }
   // Time in which this node sent no heartbeat says nothing about its peers.
   const Duration local_stall = now - next_heartbeat_time_;
+  usual_stall_ = smooth_delay(
+      usual_stall_, std::min(local_stall, kMaxTimeoutFactor * timeouts_.heartbeat_interval),
+      /*weight=*/8);
   has_distant_peer_ = std::ranges::any_of(peers_, [](const auto& entry) {
     return entry.second.answer_count >= kMinDistantAnswerCount &&
            !entry.second.are_datagrams_blocked &&
@@ -251,8 +259,8 @@ MonotonicTime PeerMonitor::poll(MonotonicTime now) {
                                             kUnusedPingsPerHeartbeat);
   for (auto& entry : peers_) {
     Peer& peer = entry.second;
-    const int load_stride = 1 + static_cast<int>(peer.queueing.get_delay(now) / get_period());
-    peer.stride = std::max({peer.min_stride, load_stride, is_unused(entry) ? unused_stride : 1});
+    peer.stride =
+        std::max({peer.min_stride, get_load_stride(peer), is_unused(entry) ? unused_stride : 1});
     poll_peer(peer, local_stall);
   }
   return deadline_;
@@ -292,6 +300,7 @@ void PeerMonitor::handle_stream_pong(Peer& peer, const StreamPong& pong, Monoton
 void PeerMonitor::record_answer(Peer& peer, std::uint64_t heartbeat, MonotonicTime now) const {
   peer.answered_heartbeat = std::max(peer.answered_heartbeat, heartbeat);
   peer.last_answer = now;
+  peer.counted_stall = {};
   peer.is_silent = false;
   if (!std::exchange(peer.has_timed_out, false)) return;
   if (now - peer.last_return < kFlapInterval) {
@@ -347,7 +356,22 @@ Duration PeerMonitor::get_jitter_timeout() const {
   return std::min(kJitterFactor * longest_gap_, kMaxJitterRoundTripCount * round_trip_time_);
 }
 
+// Heartbeats that wait in a queue only lengthen it. A lossy link delays its connection without any
+// load, and needs all its heartbeats to measure the loss.
+int PeerMonitor::get_load_stride(const Peer& peer) const {
+  Duration delay = peer.queueing.get_delay(now_);
+  if (peer.stream && peer.lost_share < kLosslessShare)
+    delay = std::max(delay, peer.stream->get_queueing().get_delay(now_) - kToleratedStreamDelay);
+  const Duration interval = get_period() + usual_stall_;
+  const auto max_stride = kMaxTimeoutFactor * timeouts_.heartbeat_interval / interval;
+  return static_cast<int>(
+      std::max<Duration::rep>(std::min(1 + delay / get_period(), max_stride), 1));
+}
+
 void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
+  // The limit spans five heartbeats even if each is that late.
+  peer.counted_stall +=
+      std::min(local_stall, (kMaxTimeoutFactor - 1) * timeouts_.heartbeat_interval);
   peer.last_answer = std::min(peer.last_answer + local_stall, now_);
   peer.last_pong = std::min(peer.last_pong + local_stall, now_);
   if (now_ - peer.last_return > kFlapInterval + peer.timeout) {
@@ -357,6 +381,11 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
       {peer.timeout, get_jitter_timeout(),
        (peer.are_datagrams_blocked ? kStreamTimeoutFactor : 1) * timeouts_.failure_timeout});
   peer.max_silence = peer.stride * timeout;
+  const Duration max_timeout = kMaxTimeoutFactor * timeouts_.failure_timeout;
+  peer.silence_limit = peer.stride > get_load_stride(peer)
+                           ? std::max(max_timeout, peer.stride * std::max(timeouts_.failure_timeout,
+                                                                          get_jitter_timeout()))
+                           : max_timeout;
   check_silence(peer);
   if (!peer.get_fault()) peer.healthy_time = now_;
   const bool omits_heartbeat = can_omit_heartbeat(peer);
@@ -383,7 +412,8 @@ bool PeerMonitor::can_omit_heartbeat(const Peer& peer) const {
 // that has been raised is an estimate, and waits for the next heartbeat.
 void PeerMonitor::check_silence(Peer& peer) {
   if (peer.is_silent) return;
-  const MonotonicTime end_time = peer.last_answer + peer.max_silence;
+  const MonotonicTime end_time =
+      peer.last_answer + std::min(peer.max_silence, peer.silence_limit - peer.counted_stall);
   if (now_ < end_time) {
     if (peer.max_silence == timeouts_.failure_timeout) deadline_ = std::min(deadline_, end_time);
   } else {
@@ -413,6 +443,9 @@ void PeerMonitor::poll_stream(Peer& peer) {
   }
   if (has_distant_peer_ && peer.stride == 1 && peer.stream->is_idle() &&
       heartbeat_count_ % kDistantProbeDivisor != 0)
+    return;
+  if (peer.stride > peer.min_stride && peer.stream->is_idle() &&
+      heartbeat_count_ / peer.stride % kLoadedProbeDivisor != 0)
     return;
   peer.stream->poll(heartbeat_count_, peer.is_silent, now_);
 }

@@ -20,9 +20,14 @@ namespace chainkeeper {
 // counts. The connection of a failed link is replaced until it works. A wrong suspicion costs only
 // time.
 //
+// Invariant: load, jitter and wrong suspicions together raise a timeout to at most
+// kMaxTimeoutFactor times the configured one. Only the interval that a client names exceeds that.
+//
 // Each question keeps its link monitored for a second.
 class PeerMonitor {
  public:
+  static constexpr int kMaxTimeoutFactor = 10;
+
   PeerMonitor(Transport& transport, const Timeouts& timeouts)
       : transport_(transport), timeouts_(timeouts) {}
 
@@ -31,14 +36,19 @@ class PeerMonitor {
   bool is_alive(const NodeId& peer) { return is_usable({peer, Channel::kStream}); }
   // Returns whether the connection to `peer` works, but is busy with earlier messages.
   bool is_backlogged(const NodeId& peer) { return use_peer({peer}).stream->is_backlogged(now_); }
-  // As in StreamMonitor, unless either end waits for a CPU, which explains late answers too.
-  bool is_congested(const NodeId& peer);
+  // As in StreamMonitor. A wait for a CPU has the same effect, so compare it with other peers.
+  bool is_congested(const NodeId& peer) { return use_peer({peer}).stream->is_congested(); }
+  // Returns for how long the connection's oldest unanswered probe has waited.
+  Duration get_probe_delay(const NodeId& peer) {
+    return use_peer({peer}).stream->get_probe_delay(now_);
+  }
+  // Returns how long an exchange on the connection takes, now or of late.
+  Duration get_stream_delay(const NodeId& peer);
   // A link can be neither: it has lost a few heartbeats, or has stopped losing them.
   bool is_losing_heartbeats(const NodeId& peer) { return has_recent_loss(use_peer({peer})); }
   bool is_lossless(const NodeId& peer);
   LinkLoss get_loss(const PeerLink& link);
   bool is_prompt(const NodeId& peer) { return use_peer({peer}).stream->is_prompt(now_); }
-  bool verify_prompt_stream(const NodeId& peer) { return verify({peer}) && is_prompt(peer); }
   // Returns whether the last answers of `peer` arrived only on its connection.
   bool are_datagrams_blocked(const NodeId& peer) { return use_peer({peer}).are_datagrams_blocked; }
 
@@ -50,7 +60,7 @@ class PeerMonitor {
   // Returns the mean descheduled share of this node and the peers of its streams, over seconds.
   int get_usual_descheduled_percent() const { return static_cast<int>(usual_descheduled_percent_); }
 
-  // Returns the factor of all timeouts for `peer`. It grows with the link's QueueingDelay.
+  // Returns the factor of all timeouts for `peer`. It grows with the link's queues.
   int get_stride(const NodeId& peer) { return use_peer({peer}).stride; }
 
   std::uint64_t get_heartbeat_count() const { return heartbeat_count_; }
@@ -94,7 +104,9 @@ class PeerMonitor {
     bool is_lossy = false;
     bool has_response = false;  // Since the last heartbeat.
     int stride = 1;  // It gets one heartbeat in this many, and its timeouts are that much longer.
-    int min_stride = 1;  // From the interval that it has named.
+    int min_stride = 1;           // From the interval that it has named.
+    Duration counted_stall{};     // The short local stalls that have postponed `last_answer`.
+    Duration silence_limit = 1s;  // For the silence together with those.
     std::uint64_t last_lost_heartbeat = 0;
     double lost_share = 0;  // Of heartbeats; smoothed.
     LossEstimate loss;
@@ -137,6 +149,7 @@ class PeerMonitor {
   void record_gap(Duration gap, MonotonicTime now);
   Duration get_jitter_timeout() const;
   Duration get_period() const;
+  int get_load_stride(const Peer& peer) const;
   void poll_peer(Peer& peer, Duration local_stall);
   bool can_omit_heartbeat(const Peer& peer) const;
   void check_silence(Peer& peer);
@@ -150,6 +163,7 @@ class PeerMonitor {
   Duration longest_gap_{};  // Between two pongs of any one peer.
   MonotonicTime longest_gap_time_;
   Duration round_trip_time_{};
+  Duration usual_stall_{};  // By which this node's heartbeats are late; smoothed.
   double usual_descheduled_percent_ = 0;
   bool has_distant_peer_ = false;
   MonotonicTime now_;

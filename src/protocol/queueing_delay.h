@@ -25,14 +25,19 @@ class QueueingDelay {
     const Sample sample = *std::exchange(sample_, std::nullopt);
     if (heartbeat > sample.heartbeat) return;
     const Duration delay = now - sample.time - shortest_round_trip;
-    peak_ = std::max(get_delay(now), std::min({delay, previous_delay_, kMaxDelay}));
+    record_delay(std::min(delay, std::exchange(previous_delay_, Duration{delay})), now);
+  }
+
+  // For a `delay` that no pause can explain.
+  void record_delay(Duration delay, MonotonicTime now) {
+    peak_ = std::max(get_delay(now), std::min(delay, kMaxDelay));
     peak_time_ = now;
-    previous_delay_ = delay;
   }
 
   Duration get_delay(MonotonicTime now) const {
     return std::chrono::duration_cast<Duration>(peak_ * std::exp2((peak_time_ - now) / 1.0s));
   }
+  Duration get_last_delay() const { return previous_delay_; }
 
  private:
   static constexpr Duration kMaxDelay = 500ms;

@@ -40,13 +40,15 @@ bool StreamMonitor::is_prompt(MonotonicTime now) const {
 
 // A peer that is busy, and so sends nothing, has no congested link.
 void StreamMonitor::update_congestion(MonotonicTime now) {
-  if (is_prompt(now)) {
+  const Duration delay = get_probe_delay(now);
+  if (delay < kStreamProbeInterval) {
     is_congested_ = false;
     return sampled_byte_count_.reset();
   }
   const std::uint64_t byte_count = transport_.get_stream_status(peer_).received_byte_count;
-  is_congested_ = get_probe_delay(now) >= kCongestedDelay &&
-                  byte_count > sampled_byte_count_.value_or(byte_count);
+  const bool has_progress = byte_count > sampled_byte_count_.value_or(byte_count);
+  is_congested_ = has_progress && delay >= kCongestedDelay;
+  if (has_progress) queueing_.record_delay(delay, now);
   sampled_byte_count_ = byte_count;
 }
 
@@ -61,6 +63,7 @@ bool StreamMonitor::verify(MonotonicTime now) {
 void StreamMonitor::handle_pong(const StreamPong& pong, MonotonicTime now) {
   awaits_pong_ = awaits_report_ = false;
   outbound_.idle_count = inbound_.idle_count = 0;
+  queueing_.record_answer(pong.heartbeat, /*shortest_round_trip=*/0s, now);
   while (!sent_probes_.empty() && sent_probes_.front().heartbeat <= pong.heartbeat)
     sent_probes_.pop_front();
   is_congested_ &= get_probe_delay(now) >= kCongestedDelay;
@@ -106,6 +109,7 @@ void StreamMonitor::poll(std::uint64_t heartbeat, bool is_peer_silent, Monotonic
   if (is_peer_silent ? next_probe_time_ != MonotonicTime{} : now < next_probe_time_) return;
   next_probe_time_ = now + kStreamProbeInterval;
   update_congestion(now);
+  queueing_.record_heartbeat(heartbeat, now);
   if (sent_probes_.size() < kMaxSentProbeCount) sent_probes_.push_back({heartbeat, now});
   if (!std::exchange(awaits_pong_, true)) {
     wait_start_ = now;

@@ -5,6 +5,7 @@
 #include <optional>
 
 #include "protocol/link_probes.h"
+#include "protocol/queueing_delay.h"
 
 namespace chainkeeper {
 
@@ -23,6 +24,12 @@ class StreamMonitor {
   bool is_congested() const { return is_congested_; }
   // Returns whether no probe has waited for 100 ms.
   bool is_prompt(MonotonicTime now) const;
+  // Returns for how long the oldest unanswered probe has waited.
+  Duration get_probe_delay(MonotonicTime now) const {
+    return sent_probes_.empty() ? 0s : now - sent_probes_.front().time;
+  }
+  // Of the probes. A busy node reads heartbeats first, so only this shows its other input's queue.
+  const QueueingDelay& get_queueing() const { return queueing_; }
 
   // Returns whether full-size segments have passed recently, and makes the next probes test that.
   bool verify(MonotonicTime now);
@@ -55,9 +62,6 @@ class StreamMonitor {
     MonotonicTime time;
   };
 
-  Duration get_probe_delay(MonotonicTime now) const {
-    return sent_probes_.empty() ? 0s : now - sent_probes_.front().time;
-  }
   void update_congestion(MonotonicTime now);
 
   Transport& transport_;
@@ -69,6 +73,7 @@ class StreamMonitor {
   bool is_congested_ = false;
   std::deque<SentProbe> sent_probes_;                // The oldest of those without an answer.
   std::optional<std::uint64_t> sampled_byte_count_;  // Of the input, at the last late probe.
+  QueueingDelay queueing_;
   Direction outbound_;
   Direction inbound_;
   MonotonicTime next_probe_time_;  // Zero if a probe is requested.

@@ -38,7 +38,8 @@ void Raft::start_pre_vote(MonotonicTime now) {
   }
   const int shift = std::min(election_.attempt_count++, kMaxBackoffShift);
   const Duration backoff = options_.pre_vote_retry_interval * (1 << shift);
-  election_deadline_ = now + add_jitter(std::min(backoff, options_.heartbeat_interval));
+  election_deadline_ =
+      now + add_jitter(std::min(backoff, options_.heartbeat_interval) + get_vote_delay());
   last_pre_vote_time_ = now;
   election_.pre_votes = {self_};
   request_votes(term_ + 1, /*is_pre_vote=*/true);
@@ -104,7 +105,7 @@ bool Raft::decide_pre_vote(const NodeId& from, const VoteRequest& request, Monot
   }
   // Deferring only once keeps a sender that cannot receive from blocking every other campaign.
   if (!election_.has_deferred && election_.votes.empty()) {
-    become_follower(now + add_jitter(options_.vote_timeout));
+    become_follower(now + add_jitter(options_.vote_timeout + get_vote_delay()));
     election_.has_deferred = true;
   }
   return true;
@@ -135,6 +136,16 @@ void Raft::handle(const NodeId& /*from*/, const CampaignRequest& request, Monoto
   if (request.term != term_ || !get_membership().is_voter(self_)) return;
   start_election(now);
   count_votes(now);
+}
+
+// Returns by how much the queues delay the first answer of another voter.
+Duration Raft::get_vote_delay() const {
+  std::optional<Duration> delay;
+  for (const NodeId& voter : get_membership().voters) {
+    if (voter != self_ && host_.is_peer_alive(voter))
+      delay = std::min(delay.value_or(2 * options_.election_timeout), host_.get_peer_delay(voter));
+  }
+  return delay.value_or(0s);
 }
 
 // Returns a duration in [duration, 2 * duration).

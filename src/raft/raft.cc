@@ -110,7 +110,7 @@ void Raft::adopt_term(Term term, MonotonicTime now) {
   }
   term_ = term;
   voted_for_ = {};
-  become_follower(now + add_jitter(options_.vote_timeout));
+  become_follower(now + add_jitter(options_.vote_timeout + get_vote_delay()));
 }
 
 void Raft::become_follower(MonotonicTime election_deadline) {

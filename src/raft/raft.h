@@ -94,6 +94,10 @@ class RaftHost {
   // such as a large entry. That time is no silence.
   virtual bool is_peer_backlogged(const NodeId& /*peer*/) const { return false; }
 
+  // Returns for how long messages to and from `peer` now wait in queues. Repeating one sooner would
+  // only lengthen those.
+  virtual Duration get_peer_delay(const NodeId& /*peer*/) const { return {}; }
+
   // A slow follower is the first to be deferred.
   virtual bool is_peer_slow(const NodeId& /*peer*/) const { return false; }
 
@@ -229,6 +233,7 @@ class Raft {
     Duration silence{};  // The heartbeat intervals since the last response, without a backlog.
     bool is_alive = true;
     bool is_slow = false;
+    Duration delay{};  // As in RaftHost::get_peer_delay, at the last interval.
     bool is_probe_due = true;
     bool needs_snapshot = false;
     bool is_offer_due = false;
@@ -292,6 +297,7 @@ class Raft {
   bool decide_pre_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now);
   bool decide_vote(const NodeId& from, const VoteRequest& request, MonotonicTime now);
   std::strong_ordering compare_log(const VoteRequest& request) const;
+  Duration get_vote_delay() const;
   Duration add_jitter(Duration duration);
 
   // replication.cc: the leader.

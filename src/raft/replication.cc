@@ -124,10 +124,11 @@ void Raft::check_quorum(MonotonicTime now) {
   for (Follower& follower : leadership_->followers) {
     const bool was_alive = std::exchange(follower.is_alive, host_.is_peer_alive(follower.id));
     if (follower.is_alive && !was_alive) follower.is_probe_due = true;
-    if (has_interval_ended) follower.is_slow = host_.is_peer_slow(follower.id);
-    if (has_interval_ended && !(follower.is_alive && host_.is_peer_backlogged(follower.id))) {
+    if (!has_interval_ended) continue;
+    follower.is_slow = host_.is_peer_slow(follower.id);
+    follower.delay = follower.is_alive ? host_.get_peer_delay(follower.id) : 0s;
+    if (!follower.is_alive || !host_.is_peer_backlogged(follower.id))
       follower.silence += options_.heartbeat_interval;
-    }
   }
   const bool has_quorum = get_membership().has_quorum([&](const NodeId& id) {
     if (id == self_) return true;
@@ -240,13 +241,18 @@ MonotonicTime Raft::get_next_heartbeat_time(MonotonicTime previous_time) const {
 MonotonicTime Raft::get_probe_time(const Follower& follower) const {
   const bool lacks_commit_index =
       follower.sent_commit_index < std::min(commit_index_, follower.sent_index);
+  const Duration queue_delay = std::min(follower.delay, options_.election_timeout / 4);
   if (!follower.is_alive || follower.needs_snapshot ||
       (!lacks_commit_index && follower.match_index >= follower.sent_index)) {
-    return get_next_heartbeat_time(follower.last_send_time);
+    // Heartbeats would keep a node that waits for a CPU runnable all the time.
+    return get_next_heartbeat_time(follower.last_send_time + (follower.is_slow
+                                                                  ? 2 * options_.heartbeat_interval
+                                                                  : queue_delay / 2));
   }
   const Duration delay =
       lacks_commit_index ? options_.commit_announcement_delay : options_.probe_interval;
-  return follower.last_send_time + std::max({delay, get_deferral_interval(), Duration{1}});
+  return follower.last_send_time +
+         std::max({delay, queue_delay, get_deferral_interval(), Duration{1}});
 }
 
 void Raft::send_append(Follower& follower, MonotonicTime now) {

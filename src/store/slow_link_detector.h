@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "protocol/peer_monitor.h"
 #include "raft/membership.h"
 
@@ -7,11 +9,12 @@ namespace chainkeeper {
 
 // Lets followers replace a leader whose link is overloaded. That leader cannot hand over, because
 // its request would wait in the same queue. So they decide by comparison: its connection delivers
-// bytes but late, while full-size probes within a quorum without it are prompt. A link with a short
-// queue drops packets instead, so lost heartbeats count too, if that quorum loses none.
+// bytes but late, while full-size probes within a quorum without it are several times as fast. The
+// cause does not matter. A link with a short queue drops packets instead, so lost heartbeats count
+// too, if that quorum loses none.
 //
-// If the load overloads any leader's link, an election does not help. A node therefore blames only
-// one peer until a minute has passed without that verdict.
+// If the load overloads any leader's link, an election does not help. A node therefore blames a
+// further peer only once no link has been overloaded for some seconds.
 class SlowLinkDetector {
  public:
   SlowLinkDetector(const NodeId& self, PeerMonitor& peers) : self_(self), peers_(peers) {}
@@ -23,10 +26,18 @@ class SlowLinkDetector {
   bool has_penalty(const NodeId& peer, MonotonicTime now) const;
 
  private:
+  struct Verdict {
+    MonotonicTime time;  // Of its last repetition.
+    Duration penalty{};
+  };
+
+  void record_verdict(const NodeId& peer, MonotonicTime now);
+
   NodeId self_;
   PeerMonitor& peers_;
   NodeId blamed_peer_;
-  MonotonicTime verdict_time_ = MonotonicTime::min();
+  MonotonicTime overload_time_ = MonotonicTime::min();  // The last of any link since a verdict.
+  std::map<NodeId, Verdict> verdicts_;
 };
 
 }  // namespace chainkeeper

@@ -164,17 +164,17 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
                        cache_.get_finished_batch() >= context_.state.get_checkpoint().batch &&
                        std::min(cache_.get_finished_batch(), accepted_batch) >= dispatched_batch;
   if (is_idle) return last_time + kIdleProbeInterval;
+  const Duration interval = context_.store.peers.get_stride(id_) * InstanceHealth::kProbeInterval;
   if (!is_warm() || is_active_) {
     const Duration wait = is_warm() ? last_time - get_wait_start() : 0s;
-    return last_time + get_probe_interval(InstanceHealth::kProbeInterval, wait);
+    return last_time + get_probe_interval(interval, wait);
   }
-  if (health_.awaits_answer()) return last_time + kStandbyProbeTimeout;
+  if (health_.awaits_answer()) return last_time + std::max(kStandbyProbeTimeout, 2 * interval);
   // A probe shares a write with the deltas, if there are any.
   const Duration turn_delay =
       is_urgent_ || context_.store.is_standby_update_due ? 0s : context_.store.deferral_interval;
   return last_time + turn_delay +
-         std::max(InstanceHealth::kProbeInterval,
-                  is_urgent_ ? 0s : 2 * context_.store.deferral_interval);
+         std::max(interval, is_urgent_ ? 0s : 2 * context_.store.deferral_interval);
 }
 
 void InstanceLink::send_probe() {

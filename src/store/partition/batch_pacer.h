@@ -85,7 +85,7 @@ class BatchPacer {
   struct Sample {
     std::uint64_t end_sequence = 0;
     MonotonicTime time;
-    MonotonicTime host_time;  // Unlike `time`, it is never dilated.
+    MonotonicTime host_time;  // Unlike `time`, it includes long pauses.
   };
 
   int step_count_;

@@ -383,9 +383,15 @@ MonotonicTime Stamper::get_latest_close_time() const {
   return get_close_time(expects_commit ? kMaxIntervalFactor : 1);
 }
 
+// A node that hardly gets a CPU needs its turns for packets.
 MonotonicTime Stamper::get_tick_time() const {
-  const std::uint32_t slot_count = std::clamp(
-      context_.store.layout.partition_count / kPartitionsPerTickSlot, 1U, kMaxTickSlotCount);
+  constexpr std::uint32_t kTickedRunningPercent = 25;
+  const std::uint32_t running_percent =
+      std::max(100 - context_.store.transport.get_slowdown().descheduled_percent, 1);
+  const std::uint32_t slot_count =
+      std::clamp(std::max(context_.store.layout.partition_count / kPartitionsPerTickSlot,
+                          kTickedRunningPercent / running_percent),
+                 1U, kMaxTickSlotCount);
   const Duration offset = context_.partition % slot_count * kTickSlotDuration;
   return get_next_multiple(last_batch_time_ + kTickSlotDuration / 2 + offset,
                            slot_count * kTickSlotDuration) -

@@ -32,11 +32,14 @@ constexpr Duration kFailedHandoverInterval = 3s;
 
 }  // namespace
 
-void LeaderSelector::record_waiting_client(const PeerLink& link) {
+bool LeaderSelector::record_waiting_client(const PeerLink& link) {
   Client* client = find_or_add_client(link, /*is_waiting=*/true);
-  if (client == nullptr) return;
+  if (client == nullptr) return true;
   has_new_wait_ |= store_.now >= client->wait_end;
   client->wait_end = store_.now + kClientWaitLifetime;
+  if (store_.now < client->news_time + kClientWaitLifetime / 2) return false;
+  client->news_time = store_.now;
+  return true;
 }
 
 // The controller repeats its command for as long as it wants the transfer.
@@ -214,8 +217,9 @@ LeaderSelector::LinkQuality LeaderSelector::rate_remote_link(const NodeId& voter
                                                              const PeerLink& link) const {
   if (!store_.remote_links.verify(voter, link, store_.now)) return LinkQuality::kFailed;
   const LinkLoss loss = store_.remote_links.get_loss(voter, link);
-  const bool is_lossy = loss == LinkLoss::kHeavy || (loss == LinkLoss::kUnknown &&
-                                                     store_.peers.get_loss(link) == LinkLoss::kHeavy);
+  const bool is_lossy =
+      loss == LinkLoss::kHeavy ||
+      (loss == LinkLoss::kUnknown && store_.peers.get_loss(link) == LinkLoss::kHeavy);
   return is_lossy ? LinkQuality::kLossy : LinkQuality::kWorking;
 }
 
@@ -233,14 +237,17 @@ void LeaderSelector::prepare_handover(const PartitionState* partition) {
   if (!has_new_fault) return;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
     if (voter == store_.transport.get_id()) continue;
-    compute_coverage(partition, [&](const PeerLink& link) { return rate_remote_link(voter, link); });
+    compute_coverage(partition,
+                     [&](const PeerLink& link) { return rate_remote_link(voter, link); });
   }
 }
 
 // It asks about every link, so that all are verified at the same time.
 LeaderSelector::Coverage LeaderSelector::compute_coverage(const PartitionState* partition,
                                                           const LinkRater& rate_link) const {
-  const auto has_stream = [&](const NodeId& peer) { return rate_link({peer}) != LinkQuality::kFailed; };
+  const auto has_stream = [&](const NodeId& peer) {
+    return rate_link({peer}) != LinkQuality::kFailed;
+  };
   Coverage coverage{.can_commit = raft_.get_membership().has_quorum(has_stream)};
   for (const std::vector<NodeId>& instances : eligible_instances_) {
     coverage.can_commit &= std::ranges::count_if(instances, has_stream) > 0;
@@ -261,7 +268,9 @@ std::optional<NodeId> LeaderSelector::find_better_leader(const PartitionState* p
   Coverage best_coverage;
   for (const NodeId& voter : raft_.get_caught_up_voters()) {
     const auto rate_link = [&](const PeerLink& link) { return rate_remote_link(voter, link); };
-    const auto is_better = [&](const PeerLink& link) { return rate_link(link) > rate_own_link(link); };
+    const auto is_better = [&](const PeerLink& link) {
+      return rate_link(link) > rate_own_link(link);
+    };
     if (voter == store_.transport.get_id() || std::ranges::none_of(impaired_links_, is_better))
       continue;
     const Coverage coverage = compute_coverage(partition, rate_link);

@@ -17,16 +17,17 @@ namespace chainkeeper {
 // Keeps a group's leadership on a replica that reaches the peers that the traffic needs: the edges
 // and instances of a partition, or the instances that use a shard. Raft itself ensures only that
 // the leader reaches a quorum. A leader hands over to a follower that reaches more of them, or
-// the same with much less loss, and obeys the controller only if the target reaches all that it does, so leadership does not
-// oscillate. A slow leader hands over at once, but on that condition if the leadership came back
-// after its last attempt. It is no target for a while.
+// the same with much less loss, and obeys the controller only if the target reaches all that it
+// does, so leadership does not oscillate. A slow leader hands over at once, but on that condition
+// if the leadership came back after its last attempt. It is no target for a while.
 class LeaderSelector {
  public:
   LeaderSelector(StoreContext& store, const GroupId& group, Raft& raft)
       : store_(store), group_(group), raft_(raft) {}
 
   void record_request(const NodeId& client) { find_or_add_client({client}, /*is_waiting=*/false); }
-  void record_waiting_client(const PeerLink& link);
+  // Returns true at least as often as a leader must learn of a wait that lasts.
+  bool record_waiting_client(const PeerLink& link);
   void request_transfer(const NodeId& target);
   // For every replica, since each may become the leader.
   void record_leader_slowdown();
@@ -42,6 +43,7 @@ class LeaderSelector {
   struct Client {
     MonotonicTime contact_time;
     MonotonicTime wait_end;
+    MonotonicTime news_time;                    // When record_waiting_client last returned true.
     std::optional<MonotonicTime> failure_time;  // Since which it waits on a failed link.
   };
 
@@ -90,7 +92,7 @@ class LeaderSelector {
   // The links that traffic waits for. The controller adds a node only for a missing one.
   std::vector<PeerLink> missing_links_;
   std::vector<PeerLink> impaired_links_;  // The missing ones, and then the lossy ones.
-  MonotonicTime best_time_;  // When no follower was last better.
+  MonotonicTime best_time_;               // When no follower was last better.
   std::optional<TransferRequest> transfer_request_;
   SlowdownHistory slowdowns_;
   std::optional<MonotonicTime> slow_handover_time_;

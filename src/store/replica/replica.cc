@@ -163,8 +163,10 @@ void Replica::answer_location_query(const SocketAddress& from) {
 }
 
 void Replica::handle_waiting_client(const PeerLink& client) {
-  leader_selector_.record_waiting_client(client);
+  const bool is_news = leader_selector_.record_waiting_client(client);
   if (raft_.is_leader() || raft_.get_leader().is_empty()) return;
+  // Clients wait for an overloaded leader, and their notices must not keep it so.
+  if (!is_news && !store_.peers.is_prompt(raft_.get_leader())) return;
   store_.transport.send_message(raft_.get_leader(), RelayedClientWaiting{group_, client});
 }
 

@@ -119,6 +119,9 @@ class Replica final : private RaftHost {
   bool is_peer_backlogged(const NodeId& peer) const override {
     return store_.peers.is_backlogged(peer);
   }
+  Duration get_peer_delay(const NodeId& peer) const override {
+    return store_.peers.get_probe_delay(peer);
+  }
   bool is_peer_slow(const NodeId& peer) const override {
     return store_.peers.get_slowdown(peer).has_penalty;
   }

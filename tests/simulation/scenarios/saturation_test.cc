@@ -3,8 +3,6 @@
 #include <set>
 #include <utility>
 
-#include <gtest/gtest-spi.h>
-
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -36,15 +34,16 @@ class SaturationTest : public Scenario {
     return cluster;
   }
 
-  // Lets the shard's voters handle only four fifths of the leader's input, for 8 s. Returns the
-  // packet rate in that time as a percentage of the normal one.
-  int overload_shard(Cluster& cluster) {
+  // Lets the shard's voters handle only `capacity_percent` of the leader's input, for 8 s. Returns
+  // the packet rate in that time as a percentage of the normal one.
+  int overload_shard(Cluster& cluster, int capacity_percent) {
     // The controller would move the shard to faster nodes.
     cluster.get_network().kill(*cluster.get_control_plane().find_elected_controller());
     const HostedReplica leader = wait_for_leader(kFirstShard);
     cluster.run_for(2s);
     const int normal_rate = std::exchange(outcome_count, 0) / 2;
-    const Duration input_cost = Duration{2s} * 5 / 4 / input_counts[leader.process];
+    const Duration input_cost =
+        Duration{2s} * 100 / capacity_percent / input_counts[leader.process];
     for (const NodeId& voter : leader.report.voters)
       cluster.get_network().find_process(voter)->set_input_cost(input_cost);
     cluster.run_for(8s);
@@ -83,20 +82,19 @@ TEST_F(SaturationTest, ClusterThatLacksTwoThirdsOfItsCpusKeepsAQuarterOfItsBatch
 
 TEST_F(SaturationTest, OverloadedShardCausesFewRepeatedBatches) {
   Cluster& cluster = start_observed_cluster(/*cpu_count=*/8);
-  overload_shard(cluster);
+  overload_shard(cluster, /*capacity_percent=*/80);
   EXPECT_GT(cluster.get_edge(0).get_longest_wait(), 1s);
   EXPECT_LE(repeated_batch_count, batches.size() / 8);
   cluster.get_control_plane().start_controller(0);
   cluster.finish();
 }
 
-using ShardOverloadKnownIssueTest = SaturationTest;
-
-// Heartbeats and queries are read first, so nobody sees the queue of the other messages.
-TEST_F(ShardOverloadKnownIssueTest, ShardWithFourFifthsOfItsCpuTimeCarriesTwoThirdsOfThePackets) {
-  const int packet_percent = overload_shard(start_observed_cluster(/*cpu_count=*/8));
+// Heartbeats and queries are read first, so only a connection's probes show the queue.
+TEST_F(SaturationTest, ShardWithFourFifthsOfItsCpuTimeCarriesTwoThirdsOfThePackets) {
+  const int packet_percent =
+      overload_shard(start_observed_cluster(/*cpu_count=*/8), /*capacity_percent=*/80);
   RecordProperty("packet_percent", packet_percent);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(packet_percent, 67), "packet_percent");
+  EXPECT_GE(packet_percent, 67);
 }
 
 TEST_F(SaturationTest, ShardLogsNoProbeOfARequestThatAwaitsItsCommit) {

@@ -143,6 +143,29 @@ TEST_F(OverloadedLinkTest, LeaderIsReplacedOnceWithinOneSecond) {
   cluster.finish();
 }
 
+TEST_F(OverloadedLinkTest, SecondOverloadedLeaderIsReplacedToo) {
+  Cluster& cluster = start_cluster();
+  for (int count = 0; count < 2; ++count) {
+    Process* leader = wait_for_leader(kFirstPartition).process;
+    leader->limit_send_rate(/*mbits_per_second=*/5);
+    cluster.run_for(1s);
+    EXPECT_NE(wait_for_leader(kFirstPartition).process, leader);
+    leader->limit_send_rate(/*mbits_per_second=*/1000);
+    cluster.run_for(5s);
+  }
+  cluster.finish();
+}
+
+TEST_F(OverloadedLinkTest, LeadershipReturnsEverMoreRarelyToALinkThatStaysOverloaded) {
+  Cluster& cluster = start_cluster();
+  const HostedReplica leader = wait_for_leader(kFirstPartition);
+  leader.process->limit_send_rate(/*mbits_per_second=*/5);
+  cluster.run_for(45s);
+  // One election, and one return with its election.
+  EXPECT_EQ(wait_for_leader(kFirstPartition).report.term, leader.report.term + 3);
+  cluster.finish();
+}
+
 // A link with a short queue drops datagrams, and delays only the connections that lose segments.
 class PartlyCongestedLinkTest : public OverloadedLinkTest {
  protected:

@@ -109,6 +109,41 @@ TEST_F(DelayTest, NoWorkMovesIfAllNodesAreSlow) {
   cluster.finish();
 }
 
+// The parameter is the percentage of the gateway's datagrams that are lost, in each direction.
+class LossyGatewayTest : public DelayTest, public testing::WithParamInterface<int> {
+ protected:
+  // Returns the number of elections in 6 s. `store` is null for the links to all store nodes.
+  std::uint64_t count_elections(Cluster& cluster, const Process* store) {
+    const Term term = wait_for_leader(kFirstPartition).report.term;
+    const Process* edge = cluster.get_edges()[0];
+    cluster.get_network().set_filter([=, random = Random(1)](const Envelope& envelope) mutable {
+      const bool is_on_link = (envelope.from == edge || envelope.to == edge) &&
+                              (store == nullptr || envelope.from == store || envelope.to == store);
+      return !is_on_link || !random.draw_chance(GetParam() / 100.0);
+    });
+    longest_delay = measure_longest_delay(cluster, 6s);
+    return wait_for_leader(kFirstPartition).report.term - term;
+  }
+
+  Duration longest_delay{};
+};
+
+TEST_P(LossyGatewayTest, LossOnTheLeadersLinkIsAvoidedWithOneHandover) {
+  Cluster& cluster = start_cluster();
+  EXPECT_LE(count_elections(cluster, wait_for_leader(kFirstPartition).process), 1);
+  EXPECT_LT(longest_delay, 1s);
+  cluster.finish();
+}
+
+TEST_P(LossyGatewayTest, LossOnAllLinksMovesLittle) {
+  Cluster& cluster = start_cluster();
+  EXPECT_LE(count_elections(cluster, nullptr), 2);
+  cluster.finish();
+}
+
+INSTANTIATE_TEST_SUITE_P(, LossyGatewayTest, testing::Values(40, 60, 80),
+                         testing::PrintToStringParamName());
+
 TEST_F(DelayTest, StandbyCoversShortPausesWithoutAFailover) {
   Cluster& cluster = start_cluster();
   Process& instance = get_active_instance(0);

@@ -42,6 +42,14 @@ TEST_F(SlowdownTest, WorkLeavesOnlyForAMuchFasterNode) {
   EXPECT_FALSE(severe_slowdown.should_yield_to({70}, /*usual_percent=*/0));
 }
 
+TEST_F(SlowdownTest, OnePauseOnlyKeepsWorkFromReturning) {
+  tracker.record_interval(5s + 10ms, 5s, now += 5s);
+  EXPECT_FALSE(tracker.get_slowdown().should_yield_to({}, /*usual_percent=*/0));
+  EXPECT_FALSE(Slowdown{}.may_return_work_to(tracker.get_slowdown()));
+  tracker.record_interval(210ms, 200ms, now += 210ms);
+  EXPECT_TRUE(tracker.get_slowdown().should_yield_to({}, /*usual_percent=*/0));
+}
+
 // A node with a CPU quota is slow only while it has work.
 TEST_F(SlowdownTest, PenaltyDoublesWhileTheSlownessReturns) {
   for (const Duration expected_penalty : {1s, 2s, 4s, 8s, 16s, 16s}) {

@@ -30,7 +30,7 @@ class PauseFilterTest : public testing::Test {
   MonotonicTime time = filter.filter_time(host_time);
 };
 
-TEST_F(PauseFilterTest, SinglePausesCountForTheLimitAndDilateNothing) {
+TEST_F(PauseFilterTest, SinglePausesCountForTheLimitAndLengthenNoSleep) {
   for (int count = 0; count < 10; ++count) {
     const MonotonicTime start_time = time;
     run_period(60s);
@@ -39,7 +39,7 @@ TEST_F(PauseFilterTest, SinglePausesCountForTheLimitAndDilateNothing) {
   }
 }
 
-TEST_F(PauseFilterTest, ShortDelaysAndLongHandlersDilateNothing) {
+TEST_F(PauseFilterTest, ShortDelaysAndLongHandlersLengthenNoSleep) {
   EXPECT_EQ(run_periods(200, PauseFilter::kToleratedWakeDelay), kPeriod);
   EXPECT_EQ(run_periods(200, 100ms, /*is_descheduled=*/false), kPeriod);
   EXPECT_EQ(time, host_time);
@@ -49,14 +49,20 @@ TEST_F(PauseFilterTest, StarvedNodeSleepsForAtLeastAsLongAsItWaits) {
   for (const Duration delay : {10ms, 20ms, 50ms}) EXPECT_GE(run_periods(200, delay), delay);
 }
 
-TEST_F(PauseFilterTest, DilationIsBoundedAndEndsWithinThreeSeconds) {
-  EXPECT_LE(run_periods(200, 400ms), PauseFilter::kMaxDilation * kPeriod);
+TEST_F(PauseFilterTest, WaitsForACpuScaleNoTimeout) {
+  run_periods(200, 50ms);
+  EXPECT_EQ(time, host_time);
+  EXPECT_EQ(filter.restore_deadline(time + 1s, /*is_descheduled=*/true), host_time + 1s);
+}
+
+TEST_F(PauseFilterTest, LongerSleepIsBoundedAndEndsWithinThreeSeconds) {
+  EXPECT_LE(run_periods(200, 400ms), PauseFilter::kMaxExtendedSleep);
   const MonotonicTime end_time = host_time + 3s;
   while (host_time < end_time) run_period(50us);
   EXPECT_EQ(run_period(50us), kPeriod);
 }
 
-TEST_F(PauseFilterTest, DilationEndsAlthoughInputPrecedesEveryDeadline) {
+TEST_F(PauseFilterTest, LongerSleepEndsAlthoughInputPrecedesEveryDeadline) {
   ASSERT_GT(run_periods(200, 50ms), kPeriod);
   for (const MonotonicTime end_time = host_time + 6s; host_time < end_time;) {
     filter.restore_deadline(time + kPeriod, /*is_descheduled=*/true);

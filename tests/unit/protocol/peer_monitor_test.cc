@@ -178,6 +178,18 @@ TEST_F(PeerMonitorTest, ConsecutiveCutsAreNoQueueingDelay) {
   EXPECT_EQ(monitor.get_stride(peer), 1);
 }
 
+TEST_F(PeerMonitorTest, WrongSuspicionsAndLocalStallsTogetherKeepTheTimeoutWithinItsLimit) {
+  constexpr Duration kMaxTimeout = PeerMonitor::kMaxTimeoutFactor * Timeouts{}.failure_timeout;
+  constexpr Duration kLocalStall = 30ms;
+  for (const Duration silence : {70ms, 70ms, 120ms, 220ms, 420ms}) {
+    run(50ms, true);
+    ASSERT_FALSE(run(silence, false));
+  }
+  ASSERT_TRUE(run(50ms, true));
+  for (const MonotonicTime end = now + kMaxTimeout; now < end; now += kLocalStall) run(1ms, false);
+  EXPECT_FALSE(run(1ms, false));
+}
+
 // The peer reads its input once per `period`.
 TEST_F(PeerMonitorTest, OverloadedPeerGetsFewerHeartbeatsAndIsNoLongerSuspected) {
   int ping_count = 0;
