@@ -1,5 +1,7 @@
 # Nodes that wait for a CPU
 
+[A later design](bounded-timeouts.md) replaces rule 1, and closes the open case.
+
 ## Problem
 
 `saturation_test` (816 partitions, 96 nodes, 500 packets/s, two CPUs) failed when other work took a part of its CPUs. [Earlier rules](suspicion-under-overload.md)
