@@ -14,10 +14,12 @@ constexpr Duration kQueryIntervalPerClient = 5ms;
 constexpr Duration kMaxSharedInterval = 1s;
 constexpr Duration kMaxQueryInterval = 100ms;
 // Callers ask whenever a reply takes a few milliseconds, which on a slow network is always. Each
-// answer that confirms the known leader therefore lengthens the interval by a share, and a smaller
-// share of the time in which no reply is overdue shortens it.
-constexpr int kConfirmationDivisor = 4;
-constexpr int kIdleTimeDivisor = 32;
+// answer that confirms the known leader therefore lengthens the interval by a small share, and the
+// same share of the time in which no reply is overdue shortens it.
+constexpr int kConfirmationDivisor = 32;
+// Replies that stay overdue for this long wait in a queue, which the queries lengthen.
+constexpr Duration kMinOverloadDuration = 20ms;
+constexpr int kOverloadConfirmationDivisor = 4;
 constexpr Duration kMaxConfirmedInterval = 40ms;
 constexpr Duration kMinFollowerInterval = kMaxConfirmedInterval / 2;
 // Seeds are asked only once the known members have named no leader for this long. Otherwise every
@@ -74,7 +76,7 @@ void GroupLocator::refresh(const GroupId& group_id, MonotonicTime now) {
   group.query_time = now;
   if (now - group.next_query_time > kMaxQueryInterval) group.first_query_time = now;
   group.confirmed_interval -=
-      std::min(group.confirmed_interval, (now - group.next_query_time) / kIdleTimeDivisor);
+      std::min(group.confirmed_interval, (now - group.next_query_time) / kConfirmationDivisor);
   if (!group.unresolved_time) group.unresolved_time = now;
   const bool is_confirmed = std::exchange(group.is_confirmed, false);
   if (is_confirmed && group.confirmed_interval >= kMinFollowerInterval) {
@@ -203,9 +205,12 @@ bool GroupLocator::handle_location(const GroupLocation& location) {
 void GroupLocator::confirm_leader(Group& group) {
   group.unresolved_time.reset();
   group.is_confirmed = true;
+  const int divisor = group.query_time - group.first_query_time >= kMinOverloadDuration ||
+                              group.confirmed_interval >= kMinFollowerInterval
+                          ? kOverloadConfirmationDivisor
+                          : kConfirmationDivisor;
   const Duration interval = std::max(group.confirmed_interval, kMinQueryInterval);
-  group.confirmed_interval =
-      std::min(interval + interval / kConfirmationDivisor, kMaxConfirmedInterval);
+  group.confirmed_interval = std::min(interval + interval / divisor, kMaxConfirmedInterval);
 }
 
 }  // namespace chainkeeper
