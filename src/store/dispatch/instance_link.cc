@@ -164,7 +164,8 @@ MonotonicTime InstanceLink::get_next_probe_time(BatchIndex accepted_batch) const
                        cache_.get_finished_batch() >= context_.state.get_checkpoint().batch &&
                        std::min(cache_.get_finished_batch(), accepted_batch) >= dispatched_batch;
   if (is_idle) return last_time + kIdleProbeInterval;
-  const Duration interval = context_.store.peers.get_stride(id_) * InstanceHealth::kProbeInterval;
+  const Duration interval = (is_urgent_ && !is_active_ ? 1 : context_.store.peers.get_stride(id_)) *
+                            InstanceHealth::kProbeInterval;
   if (!is_warm() || is_active_) {
     const Duration wait = is_warm() ? last_time - get_wait_start() : 0s;
     return last_time + get_probe_interval(interval, wait);

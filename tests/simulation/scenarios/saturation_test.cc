@@ -82,7 +82,7 @@ TEST_F(SaturationTest, ClusterThatLacksTwoThirdsOfItsCpusKeepsAQuarterOfItsBatch
 
 TEST_F(SaturationTest, OverloadedShardCausesFewRepeatedBatches) {
   Cluster& cluster = start_observed_cluster(/*cpu_count=*/8);
-  overload_shard(cluster, /*capacity_percent=*/80);
+  overload_shard(cluster, /*capacity_percent=*/40);
   EXPECT_GT(cluster.get_edge(0).get_longest_wait(), 1s);
   EXPECT_LE(repeated_batch_count, batches.size() / 8);
   cluster.get_control_plane().start_controller(0);
