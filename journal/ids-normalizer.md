@@ -95,6 +95,29 @@ and 84, 41, 12, 8, 1, 12, 14 and 0 on the right. Four rules thus still had no di
 `InvalidSegmentsNeitherChangeNorStallAStream` now sends a text to a Linux socket once, among segments that each violate one rule, and requires the whole text. All eight of its scenarios fail without any one of those four,
 or without the acknowledgement check. So each of the 19 rules has a failing comparison with Linux; the ACK's first sequence number needs the long run.
 
+### The rules that came after 0.2.0
+
+The test now has 14 scenarios, with `pass` rules, split handshakes and a decoy SYN before the client's. With `CHAINKEEPER_TRIAL_COUNT=7500` they have 105,000 seeds: 64,644 read data within the invariant, 1,283 other data after an anomaly,
+and none without one. The datagram test, in which a router fragments behind the detector, had no unaccepted datagram among 106,300 in 102,000 trials. The last scenario to be added [found a hole](bugs/ids-handshake-erases-later-syn.md).
+
+These are the failing trials with one rule disabled, of 3,000 seeds per scenario that concerns it. The last five have 2,000, and the last four are from the model of an [older listener](bugs/ids-shifted-syn-cookie.md).
+
+| Disabled | Trials | Disabled | Trials |
+| --- | --- | --- | --- |
+| A passed flow keeps its copies | 209 | Ambiguous roles | 1,162 |
+| Its first byte cannot be sent again | 34 | The client's next SYN stays | 8 |
+| Its segments fit its streams | 4 | Numbering of whole packets | 1,200 |
+| Held segments wait for a `pass` | 37 | No shifted cookie before an answer | 169 |
+| A removed prefix passes nothing | 11 | Nor after a RST | 168 |
+| Nor does a retransmission | 4 | Nor after both FINs | 212 |
+| A SYN-ACK with its sender's own SYN splits a handshake | 1,388 | An early FIN counts | 22 |
+
+One rule fails no trial: that a SYN after a RST starts no connection. The rules on split handshakes now cover it, except for `stream_size`, which a unit test checks. The rules for
+Multipath TCP, signed TCP, QUIC, protocol detection and limits are outside this test. Each was disabled too, and fails a test of its own.
+
+On `mobile`, the fixes of those, of SYN cookies and of `200` responses cost the detector 1.6% more instructions: 2.518 and 2.558 billion, by callgrind, for
+`bench --workload mobile --in-process --flows 20000 --threads 1 --rate 100000 --duration 10ms`. The earlier ones cost [0.8%](ids-packet-budget.md).
+
 ## Liveness
 
 `normalizer_test.py` runs Linux clients through a VXLAN gateway. Each link loses 2%, reorders 4% and
@@ -108,6 +131,10 @@ second. These runs have `CHAINKEEPER_CONNECTION_COUNT=125`, on a busy machine.
 | Complete with forced SYN cookies; the others are reset | 4,600 | 4,350 |
 
 The tail is longer, probably because data waits for its retransmission when the handshake's ACK is lost.
+
+With the later rules, 2,400 of 2,400 completed in both modes, and with forced SYN cookies 2,207 against 2,068. Debian's lwIP 2.1.3 completes an upload across a zero window.
+24 echoes of 900 kB, with 1% loss and 2% reordering on each link, had 123 skipped gaps before [segments were dropped at limits](bugs/ids-loss-ends-normalization.md). They now have none and 2,412 drops, and take the same 3 s.
+`IdsLinuxStreamTest` also checks that a counter grows with each edited packet.
 
 **One connection of 160 once hung for 120 s, and the test's path was at fault.** The gateway had dropped nothing. It had forwarded a segment of 1,500 B
 at each retransmission timeout, the path had refused it, and no smaller one had followed. With one lost and one selectively acknowledged segment, Linux 7.3 lowers its MSS at the ICMP error,

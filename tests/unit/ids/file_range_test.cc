@@ -612,6 +612,21 @@ TEST(IdsFileRangeTest, AResponseThatCompletesAFileAndContinuesAlertsOnce) {
   }
 }
 
+TEST(IdsFileRangeTest, RangesWithoutATotalLengthAlertOnceInAnyOrder) {
+  std::array<std::size_t, 4> begins{0, 6, 12, 18};
+  do {
+    Detector detector(make_rule("http", kRangeOptions));
+    RangeClient client{detector};
+    for (const std::size_t begin : begins) {
+      const std::string part = kRangeFile.substr(begin, 6);
+      const std::string head = fmt::format("HTTP/1.1 206 OK\r\nContent-Range: bytes {}-{}/*\r\n",
+                                           begin, begin + part.size() - 1);
+      client.send_request().write(detector, kIn, make_http_message(head, part), 4);
+    }
+    EXPECT_EQ(detector.take_alerts(), kOneAlert) << testing::PrintToString(begins);
+  } while (std::ranges::next_permutation(begins).found);
+}
+
 TEST(IdsFileRangeTest, ACompleteChunkedResponseLeavesNoFile) {
   Detector detector(kRangeDropRule);
   Connection connection = RangeClient{detector}.send_request();
@@ -628,17 +643,18 @@ struct OpenResponse {
   bool is_chunked = false;
 };
 
-OpenResponse start_random_response(RangeClient& client, std::size_t missing_offset,
+OpenResponse start_random_response(RangeClient& client, std::size_t missing_offset, bool has_length,
                                    std::mt19937& random) {
   OpenResponse response{client.send_request(), 0, kRangeFile.size()};
   const std::uint32_t kind = random() % 6;
-  std::string head = kind == 0 ? kWholeFileHead : "HTTP/1.1 200 OK\r\n\r\n";
+  std::string head = kind == 0 && has_length ? kWholeFileHead : "HTTP/1.1 200 OK\r\n\r\n";
   if (kind == 2) {
     head = "HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n";
     response.is_chunked = true;
   } else if (kind > 2) {
     response.offset = random() % 2 == 0 ? missing_offset : random() % response.end;
-    const std::string range = fmt::format("Content-Range: bytes {}-21/22\r\n", response.offset);
+    const std::string range =
+        fmt::format("Content-Range: bytes {}-21/{}\r\n", response.offset, has_length ? "22" : "*");
     head = fmt::format("HTTP/1.1 206 Partial Content\r\n{}{}\r\n",
                        kind == 3 ? "Content-Type: multipart/byteranges\r\n\r\n--B\r\n" : "", range);
   }
@@ -649,13 +665,14 @@ OpenResponse start_random_response(RangeClient& client, std::size_t missing_offs
 TEST(IdsFileRangeTest, NoMixOfWholeAndPartialResponsesDeliversABlockedFile) {
   Detector detector(kRangeDropRule);
   std::mt19937 random(1);
-  for (std::uint32_t round = 0; round < 1500; ++round) {
+  for (std::uint32_t round = 0; round < 2500; ++round) {
     RangeClient client{.detector = detector, .address = IpAddress::from_ipv4(0x64400100 + round)};
     std::string received(kRangeFile.size(), '?');
     std::vector<OpenResponse> responses;
     for (int step = 0; step < 40; ++step) {
       if (responses.empty() || random() % 3 == 0)
-        responses.push_back(start_random_response(client, received.find('?'), random));
+        responses.push_back(
+            start_random_response(client, received.find('?'), round < 1500, random));
       const auto response = responses.begin() + static_cast<int>(random() % responses.size());
       const std::string part = kRangeFile.substr(response->offset, 1 + random() % 10);
       const std::string bytes =

@@ -339,14 +339,32 @@ void RangeInspector::join_part(const FileId& id, RangePart part) {
     return files_.erase_file(file);
   }
   const Range* prefix = held_.find(0);
-  if (prefix == nullptr || prefix->end < limit) return;
-  bytes_.resize(limit);
-  buffers_.copy_held(owner, held_, {0, limit}, bytes_.data());
-  files_.erase_file(file);
+  if (prefix == nullptr || (prefix->end < limit && !may_end_unsized_file(part, prefix->end)))
+    return;
+  bytes_.resize(std::min(prefix->end, limit));
+  buffers_.copy_held(owner, held_, {0, std::ssize(bytes_)}, bytes_.data());
+  const bool is_complete = std::ssize(bytes_) == limit;
+  if (is_complete) files_.erase_file(file);
+  const std::size_t first_index = joined_rule_hashes_.size();
   match_file(part);
+  if (is_complete) return;
+  for (const std::uint64_t rule_hash : std::span(joined_rule_hashes_).subspan(first_index))
+    part_matches_.push_back({rule_hash, inspection.flow.allocation.id});
+  if (!buffers_.store(owner, BlobKind::kReportedMatches, part_matches_)) {
+    inspection.record_limit(&Counters::buffer_limit_hits);
+    files_.erase_file(file);
+  }
 }
 
-// Sets held_ and part_matches_. Returns false if the quota has no room.
+// Without a total length, the end of any range may be that of the file. Returns whether `part` has
+// extended the prefix, of which its own body has only some, to such an end.
+bool RangeInspector::may_end_unsized_file(const RangePart& part, Position prefix_size) const {
+  const Position end = part.offset + std::ssize(part.bytes);
+  return part.content.file_size == kUnbounded && prefix_size > old_prefix_size_ &&
+         (prefix_size > end || (end == part.content.range.end && !part.is_body_prefix));
+}
+
+// Sets held_, old_prefix_size_ and part_matches_. Returns false if the quota has no room.
 bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const RangePart& part) {
   buffers_.load(owner, BlobKind::kHeldRanges, held_.intervals);
   matcher_.add_parser_steps(kStepsPerFileRange * std::ssize(held_.intervals));
@@ -354,6 +372,7 @@ bool RangeInspector::store_part(const Row& file, const BufferOwner& owner, const
     files_.erase_bytes(file);
     held_.intervals.clear();
   }
+  old_prefix_size_ = held_.contains(0) ? held_.intervals[0].end : 0;
   buffers_.load(owner, BlobKind::kReportedMatches, part_matches_);
   const std::uint64_t flow_id = matcher_.get_inspection().flow.allocation.id;
   const auto add_match = [&](const PartMatch& added) {
@@ -388,7 +407,8 @@ void RangeInspector::match_file(const RangePart& part) {
   // With two positions, RuleActions applies the writers of flow variables before their readers.
   bodies_.start_body(kFileStreamId, message_,
                      {.bytes = bytes_,
-                      .is_last = std::ssize(bytes_) == part.content.file_size,
+                      .is_last = std::ssize(bytes_) == part.content.file_size ||
+                                 std::ssize(bytes_) < settings_.body_depth,
                       .range = {part.stream_range.begin, part.stream_range.end + 1}});
 
   // A match of a part does not count again, but the file's other rules see its flow variables.

@@ -58,6 +58,7 @@ class RangeInspector : public RangeHandler {
   std::optional<ContentRange> load_incomplete_response(ParserStream& stream, const BodyState& body);
   bool load_stored_bytes(ParserStream& stream, const BodyState& body, Position max_size);
   void join_prefix(const FileId& id, HttpMessage& response, Range stream_range, bool is_resumed);
+  bool may_end_unsized_file(const RangePart& part, Position prefix_size) const;
   bool store_part(const Row& file, const BufferOwner& owner, const RangePart& part);
   void match_file(const RangePart& part);
 
@@ -81,6 +82,7 @@ class RangeInspector : public RangeHandler {
 
   // These describe the current file.
   RangeSet held_;
+  Position old_prefix_size_ = 0;  // Before the current part.
   std::vector<PartMatch> part_matches_;
   std::string bytes_;
   std::vector<std::uint64_t> joined_rule_hashes_;  // Of the matches that only the file has had.
