@@ -63,6 +63,10 @@ class ForwardingChecker {
 
   // Returns the local IPv4 endpoint with which a packet within the capacity arrived, if it has.
   std::optional<Translation> find_arrival(std::uint64_t index) const;
+  // Requires a packet within the capacity.
+  bool is_drop_expected(std::uint64_t index) const {
+    return packets_[get_slot(index)].is_drop_expected;
+  }
 
   // Call it once, after the last arrival. The receivers count the unmatched packets.
   ForwardingCounts finish_checks();

@@ -128,10 +128,10 @@ class StreamSender {
     const bool is_open_loop = !rates_.empty() && !is_opening;
     const Time end =
         is_open_loop ? std::min(trial_end_, schedule.get_stream_time(now)) : trial_end_;
-    // The opening saturates the cluster, and the gateways' fair queues then reorder its flows.
+    // A closed loop saturates the cluster, and the gateways' fair queues then reorder its flows.
     const std::uint64_t allowed_count =
         is_open_loop ? UINT64_MAX
-                     : window_.update_credit(checker, /*counts_overtaken_packets=*/is_opening, now);
+                     : window_.update_credit(checker, /*counts_expected_drops=*/is_opening, now);
     for (std::uint32_t count = 0; count < kMaxRouterBurstCount; ++count) {
       const auto packet = count < allowed_count ? stream_.write_next(end, buffer_) : std::nullopt;
       if (!packet) return false;

@@ -19,16 +19,19 @@ class SendWindow {
   SendWindow(std::uint64_t packet_count, std::uint64_t max_skip_count)
       : packet_count_(packet_count), max_skip_count_(max_skip_count) {}
 
-  // Returns the number of packets that may be sent. With `counts_overtaken_packets`, those are in
-  // flight until their arrival or timeout; that suits only traffic of which few are dropped.
-  std::uint64_t update_credit(const ForwardingChecker& checker, bool counts_overtaken_packets,
+  // Returns the number of packets that may be sent. An overtaken packet is in flight until its
+  // arrival or timeout. One whose drop is expected counts only with `counts_expected_drops`, since
+  // the timeouts of many would close the window.
+  std::uint64_t update_credit(const ForwardingChecker& checker, bool counts_expected_drops,
                               MonotonicTime now) {
     const std::uint64_t sent_count = checker.get_sent_count();
     for (std::uint64_t index = start_index_;
          index < sent_count && index <= start_index_ + max_skip_count_; ++index) {
       if (!checker.find_arrival(index)) continue;
-      for (; start_index_ < index; ++start_index_)
-        overtaken_packets_.push_back({start_index_, now + kArrivalTimeout});
+      for (; start_index_ < index; ++start_index_) {
+        if (counts_expected_drops || !checker.is_drop_expected(start_index_))
+          overtaken_packets_.push_back({start_index_, now + kArrivalTimeout});
+      }
       start_index_ = index + 1;
       progress_time_ = now;
     }
@@ -37,8 +40,7 @@ class SendWindow {
       progress_time_ = now;
     }
     std::erase_if(overtaken_packets_, [&](const OvertakenPacket& packet) {
-      return !counts_overtaken_packets || now >= packet.deadline ||
-             sent_count > packet.index + checker.get_capacity() ||
+      return now >= packet.deadline || sent_count > packet.index + checker.get_capacity() ||
              checker.find_arrival(packet.index);
     });
     return packet_count_ -

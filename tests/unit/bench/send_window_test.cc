@@ -11,7 +11,7 @@ class SendWindowTest : public testing::Test {
  protected:
   static constexpr std::uint64_t kWindowPacketCount = 16;
 
-  void send_packets(std::uint64_t count) {
+  void send_packets(std::uint64_t count, bool is_drop_expected = false) {
     const PacketSpec spec{.source = {0x6440'0001, 5000},
                           .destination = {0x0b00'0001, 443},
                           .ip_byte_count = static_cast<std::uint16_t>(
@@ -19,7 +19,8 @@ class SendWindowTest : public testing::Test {
     for (; count > 0; --count) {
       std::vector<std::uint8_t>& packet = packets_.emplace_back(spec.ip_byte_count);
       write_packet(spec, payloads_, packet.data());
-      checker_.record_sent_packet(packet, Direction::kOutbound, /*opens_flow=*/false, {now_});
+      checker_.record_sent_packet(packet, Direction::kOutbound, /*opens_flow=*/false,
+                                  {.due_time = now_, .is_drop_expected = is_drop_expected});
     }
   }
 
@@ -27,8 +28,8 @@ class SendWindowTest : public testing::Test {
     ASSERT_TRUE(checker_.match_received_packet(packets_[index], Direction::kOutbound, index + 1));
   }
 
-  std::uint64_t update_credit(bool counts_overtaken_packets = true) {
-    return window_.update_credit(checker_, counts_overtaken_packets, now_);
+  std::uint64_t update_credit(bool counts_expected_drops = false) {
+    return window_.update_credit(checker_, counts_expected_drops, now_);
   }
 
   const AddressPlan plan_{1, {*parse_prefix("100.64.0.0/10")}, {}};
@@ -59,12 +60,13 @@ TEST_F(SendWindowTest, ReturnsTheCreditOfAnOvertakenPacketAtItsArrivalOrTimeout)
   EXPECT_EQ(update_credit(), kWindowPacketCount);
 }
 
-TEST_F(SendWindowTest, CanTreatOvertakenPacketsAsDropped) {
+TEST_F(SendWindowTest, CanTreatOvertakenPacketsAsDroppedIfThatIsExpected) {
+  send_packets(8, /*is_drop_expected=*/true);
   send_packets(update_credit());
   receive_packet(4);
-  EXPECT_EQ(update_credit(), 1);
+  EXPECT_EQ(update_credit(/*counts_expected_drops=*/true), 1);
   receive_packet(9);
-  EXPECT_EQ(update_credit(/*counts_overtaken_packets=*/false), 10);
+  EXPECT_EQ(update_credit(), 5);  // Packets 4 to 7, and 9.
 }
 
 TEST_F(SendWindowTest, ReturnsAllCreditAfterATimeoutWithoutArrivals) {
