@@ -99,8 +99,9 @@ class TurnBudget {
     } else if (lag_duration_ >= attempt_start_ + kAttemptInterval) {
       attempt_start_ = lag_duration_;
       attempt_remainder_ = kAttemptReadDuration;
-    } else if ((attempt_remainder_ -= read_duration) <= 0s) {
-      credit_ = kSuspendedCredit;
+    } else {
+      attempt_remainder_ -= read_duration;
+      if (attempt_remainder_ <= 0s) credit_ = kSuspendedCredit;
     }
   }
 
