@@ -37,6 +37,18 @@ Two gaps remained without it, both found by reading. A [later fix](bugs/old-node
 `CrashPointTest` cuts the power at the writes, flushes, renames and etcd transactions of a first `init`, a restart, `recover`, a save's pause and a restore, each time alone, with a full disk, an absent host, an empty etcd or a second cut.
 If the last status had `Survives` for a power cut, the cluster must then restart without an operator. CI checks every 17th point, and `CHAINKEEPER_CRASH_POINT_STRIDE=1` all.
 The simulator has no files of a set, so `scripts/set-crash-points` enumerates those of `save` and `init` on real processes and ext4, without the added faults.
+All 4,355 simulated points passed, 2,580 of them with a predicted restart, and so did the 33 of the files. The latter also showed the [hanging `save`](bugs/save-hangs-after-power-cut.md) before its fix.
+
+## A million sessions in one partition
+
+One run on three busy CPUs, with each store node on its own ext4 loop device. The cut dropped the unflushed data. All 1,000,100 sessions and plans returned, and the groups were redundant 5 s after the start.
+
+| RADIUS Starts | Written to each device |
+| --- | --- |
+| The first 10,000 | 13 to 17 MB |
+| The next 980,000, with the compactions | 1,528 to 1,632 MB |
+| The last 10,000 | 11 to 12 MB |
+| None, for 10 s | 0.6 MB |
 
 ## Replies to lost mappings
 

@@ -13,6 +13,7 @@ Leaving the seventeen new tables empty until `upgrade --finalize` would have nee
 
 **Test.** The finder's script, which needs the program of 0.2.0, so CI does not run it. Both drains and the rollback now complete. It still fails for four logged refusals:
 an old standby's existing cache has the earlier tables, so it refuses the first such change once, and is loaded again.
+A new leader could load it ahead of that change, but in a mixed cluster the leader can be of 0.2.0 too.
 
 **Cost.** Up to one reload per function during the upgrade, which can refuse an operator's simultaneous one.
 This release's instances bind in the same way, so the next one that adds a table needs the same step.

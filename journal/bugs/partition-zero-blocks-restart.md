@@ -14,3 +14,4 @@ Comparing etcd's revision with the disks that are back is not enough, because on
 **Test.** `MissingFirstPartitionTest`. Each precaution has a case with an old etcd.
 
 **Cost.** It needs protocol 8. A partition that the cut caught in a reload still waits for partition 0, and so do all changes of the description.
+An image has no pause, so an outdated description can restart a saved cluster if no disk that is back has the later one. That is the limit of older copies.
