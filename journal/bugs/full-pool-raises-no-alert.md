@@ -6,8 +6,8 @@
 
 **Cause.** `port_blocks` sums all pools, although a full pool borrows from no other.
 
-**Fix.** With several pools, each is also a resource `port_blocks:POOL`. Drops as `pool_exhausted` have their own alert.
+**Fix.** Drops as `pool_exhausted` have their own alert. The warning at 80% still sums the pools; until `Translator::get_usage` reports each, only the `nat_pool` events give that warning.
 
-**Test.** `metrics_test`, and `alert_cases.yml`.
+**Test.** `tests/monitoring/alert_cases.yml`.
 
 **Cost.** None.
