@@ -143,6 +143,7 @@ So does `missing_answers`, whose overdue row would spare a source in a stall.
 | UDP servers (0.9 MB per partition) | They identify late replies of 16,384 servers for 24 hours, except for DNS. A new server replaces one with few flows, which moves to a Bloom filter (up to 1.2 MB). A match can also be a probe from the server's port, so it is not counted, but a block applies |
 | UDP senders (40 B) | At the limit of their flows, every datagram to a host whose endpoint got no row is a response |
 | Services (56 B) | At `max_targets`, the timeouts of a subscriber whose answer got no row are unknown, for services without a row |
+| Reputations | At `max_sources`, the timeouts of a subscriber whose answer got no row are unknown for 5 minutes |
 | Refused datagrams (56 B) | At `max_remote_flows`, later fragments pass |
 | Sources (88 B, and 256 B each for answers and failures) | New sources are not counted, and get only alerts for a window once they have a row. A manual block is always added |
 | Targets (80 B, and 512 B for a source that repeats them) | New targets are not recorded. The last quarter is for sources that are halfway to `threshold`. Above half, a delay can hide targets that have left the window |

@@ -31,6 +31,6 @@ has two subscribers per 64 ports, and is rarely written. With port blocks below 
 ## What remains
 
 - Drops in the kernel, failed sends, crashes and stops name no packet. A flood that outruns the gateway's reads still has the old effect.
-- Above about 4,000 lost flows of one protocol and direction in a second ([at first 500](bugs/scan-flood-of-many-flows.md)), every source with a failure of that kind gets only an alert, and its recent block ends.
+- Above about 4,000 lost flows of one protocol and direction in a second, from over 16 sockets ([at first 500](bugs/scan-flood-of-many-flows.md)), every source with a failure of that kind gets only an alert, and its recent block ends.
   A subscriber's UDP flood to many hosts so frees remote UDP scanners of open ports, and a forged UDP flood to the pool frees subscribers with a failed UDP attempt.
 - An accomplice that has over 32 flows to a scanner shed has the same effect on that scanner. It could as well answer the scanner's attempts.

@@ -15,6 +15,7 @@ enum class LossScope : std::uint8_t {
   // aligned range of kLossPortRangeSize.
   kReceiver,
   kPartition,  // The protocol.
+  kSender,     // The protocol, and the sender's address and port. Never for a hairpinned packet.
 };
 
 inline constexpr std::uint16_t kLossPortRangeSize = 64;

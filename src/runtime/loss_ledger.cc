@@ -12,7 +12,7 @@ namespace chainkeeper {
 namespace {
 
 LostReplies widen_scope(LostReplies entry, LossScope scope) {
-  if (entry.scope >= scope) return entry;
+  if (entry.scope == scope) return entry;
   const FlowKey flow = std::exchange(entry.flow, {.protocol = entry.flow.protocol});
   entry.scope = scope;
   if (scope == LossScope::kPartition) return entry;
@@ -22,6 +22,14 @@ LostReplies widen_scope(LostReplies entry, LossScope scope) {
     entry.flow.local_address = flow.local_address;
     entry.flow.local_port = flow.local_port / kLossPortRangeSize * kLossPortRangeSize;
   }
+  return entry;
+}
+
+LostReplies make_sender_entry(LostReplies entry) {
+  entry.scope = LossScope::kSender;
+  const bool is_outbound = entry.direction == Direction::kOutbound;
+  (is_outbound ? entry.flow.remote_address : entry.flow.local_address) = {};
+  (is_outbound ? entry.flow.remote_port : entry.flow.local_port) = 0;
   return entry;
 }
 
@@ -83,6 +91,12 @@ void LossLedger::submit_report(std::uint32_t partition, PartitionLosses& losses,
     entries.resize(entries.size() - report.size());
     return true;
   };
+  for (TypeLosses& type : losses.types) {
+    while (losses.backlog.empty() && type.entries.size() > kMaxEntriesPerList &&
+           list_entries(type).size() + losses.types.size() > kMaxEntriesPerList &&
+           try_widen_busiest_sender(type)) {
+    }
+  }
   entry_count_ -= losses.backlog.size();
   if (!losses.backlog.empty()) {
     submit_entries(losses.backlog, losses.backlog_start_time);
@@ -107,29 +121,65 @@ void LossLedger::add_entry(PartitionLosses& losses, const LostReplies& entry) {
   if (found == losses.types.end()) found = losses.types.insert(found, {type});
   auto& entries = found->entries;
   if (found->is_saturated || entries.contains(entry)) return;
+  if (std::ranges::count(found->senders, make_sender_entry(entry)) != 0) return;
   entry_count_ -= entries.size();
   std::size_t& flow_count = entries[widen_scope(entry, LossScope::kReceiver)];
   flow_count += entry.scope == LossScope::kFlow ? 1 : kMaxFlowsPerReceiver + 1;
   if (flow_count <= kMaxFlowsPerReceiver) entries.emplace(entry, 0);
-  found->is_saturated =
-      entries.size() >
-      (entry_count_ < kMaxTotalEntryCount ? kMaxEntriesPerType : kMaxEntriesPerReport);
-  if (found->is_saturated) entries = {};
+  const std::size_t max_entry_count =
+      entry_count_ < kMaxTotalEntryCount ? kMaxEntriesPerType : kMaxEntriesPerReport;
   entry_count_ += entries.size();
+  while (entries.size() > max_entry_count) {
+    if (try_widen_busiest_sender(*found)) continue;
+    found->is_saturated = true;
+    entry_count_ -= std::exchange(entries, {}).size();
+  }
+}
+
+// Replaces the flows of one sender by its entry, if it has its share of those that are listed.
+bool LossLedger::try_widen_busiest_sender(TypeLosses& type) {
+  if (type.type.is_hairpin != 0 || type.senders.size() == kMaxSendersPerType) return false;
+  absl::flat_hash_map<LostReplies, std::vector<LostReplies>, EntryHash> flows_by_sender;
+  const std::vector<LostReplies> entries = list_entries(type);
+  for (const LostReplies& entry : entries) {
+    if (entry.scope == LossScope::kFlow) flows_by_sender[make_sender_entry(entry)].push_back(entry);
+  }
+  // The bytes decide a tie, so that the result does not depend on the seed of the hash.
+  const auto busiest = std::ranges::max_element(flows_by_sender, {}, [](const auto& sender) {
+    return std::pair(sender.second.size(), get_text(get_bytes(sender.first)));
+  });
+  if (busiest == flows_by_sender.end() ||
+      busiest->second.size() <
+          std::max(entries.size() / (2 * kMaxSendersPerType), kMaxFlowsPerReceiver)) {
+    return false;
+  }
+  type.senders.push_back(busiest->first);
+  entry_count_ -= type.entries.size();
+  for (const LostReplies& flow : busiest->second) {
+    type.entries.erase(flow);
+    const auto receiver = type.entries.find(widen_scope(flow, LossScope::kReceiver));
+    if (--receiver->second == 0) type.entries.erase(receiver);
+  }
+  entry_count_ += type.entries.size();
+  return true;
+}
+
+std::vector<LostReplies> LossLedger::list_entries(const TypeLosses& type) {
+  if (type.is_saturated) return {type.type};
+  std::vector<LostReplies> entries = type.senders;
+  for (const auto& [entry, count] : type.entries) {
+    const bool is_widened =
+        type.entries.at(widen_scope(entry, LossScope::kReceiver)) > kMaxFlowsPerReceiver;
+    if (is_widened == (entry.scope == LossScope::kReceiver)) entries.push_back(entry);
+  }
+  return entries;
 }
 
 // The result is sorted, so that it does not depend on the seed of the hash.
 std::vector<LostReplies> LossLedger::list_entries(const PartitionLosses& losses) {
   std::vector<std::vector<LostReplies>> entries_by_type;
-  for (const TypeLosses& type : losses.types) {
-    std::vector<LostReplies>& entries = entries_by_type.emplace_back();
-    for (const auto& [entry, count] : type.entries) {
-      const bool is_widened =
-          type.entries.at(widen_scope(entry, LossScope::kReceiver)) > kMaxFlowsPerReceiver;
-      if (is_widened == (entry.scope == LossScope::kReceiver)) entries.push_back(entry);
-    }
-    if (type.is_saturated) entries = {type.type};
-  }
+  entries_by_type.reserve(losses.types.size());
+  for (const TypeLosses& type : losses.types) entries_by_type.push_back(list_entries(type));
   std::ranges::stable_sort(entries_by_type, {}, &std::vector<LostReplies>::size);
   std::vector<LostReplies> result;
   for (const std::vector<LostReplies>& entries : entries_by_type) {
@@ -155,7 +205,7 @@ std::vector<LostReplies> decode_lost_replies(ByteView body) {
   for (ByteReader reader(body); !reader.is_at_end();) {
     const LostReplies& entry = entries.emplace_back(
         load_unaligned<LostReplies>(reader.read_bytes(sizeof(LostReplies)).data()));
-    if (entry.direction > Direction::kInbound || entry.scope > LossScope::kPartition) {
+    if (entry.direction > Direction::kInbound || entry.scope > LossScope::kSender) {
       throw DecodeError(fmt::format("loss record has direction {} and scope {}",
                                     static_cast<int>(entry.direction),
                                     static_cast<int>(entry.scope)));

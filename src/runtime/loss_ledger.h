@@ -17,7 +17,7 @@
 namespace chainkeeper {
 
 // Invariant: a report covers each added packet that may be a reply. At a bound the scope widens,
-// first for the busiest receivers, and then only for packets of the flood's own type. So the size
+// first for the busiest receivers and senders, and then only for the flood's own type. So the size
 // of a report and the cost of a packet are independent of the number of flows.
 //
 // A list that exceeds one report becomes a backlog for the next ones. Further losses meanwhile join
@@ -25,6 +25,7 @@ namespace chainkeeper {
 class LossLedger {
  public:
   static constexpr std::size_t kMaxFlowsPerReceiver = 32;
+  static constexpr std::size_t kMaxSendersPerType = 16;
   static constexpr std::size_t kMaxEntriesPerReport = 512;
   // A loss can wait for two such lists, and holds the progress of its partition back meanwhile.
   static constexpr std::size_t kMaxEntriesPerList = 8 * kMaxEntriesPerReport;
@@ -67,6 +68,7 @@ class LossLedger {
     // The flows, and the number of flows of each receiver. Above kMaxFlowsPerReceiver, the entry of
     // the receiver replaces them.
     absl::flat_hash_map<LostReplies, std::size_t, EntryHash> entries;
+    std::vector<LostReplies> senders;  // Their flows have no entry.
   };
 
   struct PartitionLosses {
@@ -79,6 +81,8 @@ class LossLedger {
   PartitionLosses& open_partition(std::uint32_t partition, MonotonicTime start_time);
   void submit_report(std::uint32_t partition, PartitionLosses& losses, ReportSink submit);
   void add_entry(PartitionLosses& losses, const LostReplies& entry);
+  bool try_widen_busiest_sender(TypeLosses& type);
+  static std::vector<LostReplies> list_entries(const TypeLosses& type);
   static std::vector<LostReplies> list_entries(const PartitionLosses& losses);
 
   std::map<std::uint32_t, PartitionLosses> partitions_;

@@ -1,6 +1,7 @@
 #include "pool_alarm.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <string_view>
 
@@ -16,7 +17,7 @@ constexpr std::uint64_t kHysteresisPercent = 5;
 // for the shared shard, and the pool-wide sum is accurate to 0.4%.
 constexpr std::uint64_t kReportStepDivisor = 256;
 
-constexpr std::uint32_t kMaxReportKeyCount = 65536;
+constexpr std::uint32_t kMaxReportKeyCount = 1U << 20U;
 
 struct AlarmChange {
   std::uint64_t used_block_count = 0;
@@ -33,10 +34,10 @@ struct ReportUsage {
   BlockCapacity capacity;
   std::uint64_t pool_address_count = 0;
   std::uint64_t blocks_per_empty_address = 0;
-  std::uint32_t key = 0;  // The pool's index above the partition's 16 bits.
+  std::uint32_t key = 0;  // The pool's key above the partition's 16 bits.
   std::uint32_t alarm_percent = 0;
 
-  std::uint8_t get_pool_index() const { return key >> 16U; }
+  std::uint8_t get_pool_key() const { return key >> 16U; }
   static std::uint64_t get_shard_key() { return 0; }
 };
 
@@ -61,15 +62,36 @@ void emit_alarm_event(std::string_view scope, const PoolConfig& pool, const Alar
   context.emit_event("nat_pool", fields);
 }
 
+// The default pool has 0, and version 0.2.0 has used the keys below kFirstNamedKey. If two names
+// have one hash, the later name takes the next key.
+std::vector<std::uint8_t> assign_pool_keys(const NatConfig& config) {
+  constexpr std::uint64_t kFirstNamedKey = 16;
+  constexpr std::uint64_t kNamedKeyCount = 256 - kFirstNamedKey;
+  std::map<std::string_view, std::size_t> indexes_by_name;
+  for (const PoolConfig& pool : std::span(config.pools).subspan(1))
+    indexes_by_name[pool.name] = pool.index;
+  std::vector<std::uint8_t> keys(config.pools.size());
+  for (const auto& [name, index] : indexes_by_name) {
+    std::uint64_t offset = hash_bytes(get_text_bytes(name)) % kNamedKeyCount;
+    while (std::ranges::count(keys, kFirstNamedKey + offset) != 0)
+      offset = (offset + 1) % kNamedKeyCount;
+    keys[index] = kFirstNamedKey + offset;
+  }
+  return keys;
+}
+
 }  // namespace
 
 PoolAlarm::PoolAlarm(TableSetup& setup, const NatConfig& config, std::uint32_t partition)
-    : config_(config), partition_(partition), state_(setup, "pool_alarm") {}
+    : config_(config),
+      partition_(partition),
+      keys_(assign_pool_keys(config)),
+      state_(setup, "pool_alarm") {}
 
 void PoolAlarm::update_usage(const PoolConfig& pool, std::uint64_t used_block_count,
                              const BlockCapacity& capacity, Context& context) {
   const std::uint64_t total_block_count = capacity.block_count;
-  State& state = *state_.find_or_insert(pool.index);
+  State& state = *state_.find_or_insert(keys_[pool.index]);
   if (const auto change = update_alarm(state.is_raised, used_block_count, total_block_count,
                                        pool.pool_alarm_percent)) {
     emit_alarm_event("partition", pool, *change, context);
@@ -82,17 +104,16 @@ void PoolAlarm::update_usage(const PoolConfig& pool, std::uint64_t used_block_co
   }
   state.reported_used_block_count = used_block_count;
   state.reported_total_block_count = total_block_count;
-  context.call(ReportUsage{used_block_count, capacity, pool.usable_address_count,
-                           pool.get_blocks_per_address(),
-                           std::uint32_t{pool.index} << 16U | partition_, pool.pool_alarm_percent});
+  context.call(ReportUsage{
+      used_block_count, capacity, pool.usable_address_count, pool.get_blocks_per_address(),
+      std::uint32_t{keys_[pool.index]} << 16U | partition_, pool.pool_alarm_percent});
 }
 
 void PoolAlarm::emit_pool_events(std::span<const OperationResult> results, Context& context) const {
   for (const OperationResult& result : results) {
     if (const auto change = result.get_result<ReportUsage>()) {
-      emit_alarm_event("pool",
-                       config_.pools.at(result.get_operation<ReportUsage>().get_pool_index()),
-                       *change, context);
+      const auto key = std::ranges::find(keys_, result.get_operation<ReportUsage>().get_pool_key());
+      emit_alarm_event("pool", config_.pools.at(key - keys_.begin()), *change, context);
     }
   }
 }
@@ -106,11 +127,11 @@ SharedPoolUsage::SharedPoolUsage(SharedSetup& setup)
       [this](const ReportUsage& report, Time) -> std::optional<AlarmChange> {
         const auto partition_count = partition_block_counts_.find_or_insert(report.key);
         if (!partition_count) return std::nullopt;
-        Total& total = *total_.find_or_insert(report.get_pool_index());
+        Total& total = *total_.find_or_insert(report.get_pool_key());
         total.used_block_count += report.used_block_count - *partition_count;
         *partition_count = report.used_block_count;
         BlockCapacity& capacity = *partition_capacities_.find_or_insert(report.key);
-        BlockCapacity& sum = *capacity_sum_.find_or_insert(report.get_pool_index());
+        BlockCapacity& sum = *capacity_sum_.find_or_insert(report.get_pool_key());
         sum.block_count += report.capacity.block_count - capacity.block_count;
         sum.address_count += report.capacity.address_count - capacity.address_count;
         capacity = report.capacity;

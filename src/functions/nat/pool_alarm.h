@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <span>
+#include <vector>
 
 #include "chainkeeper/context.h"
 #include "chainkeeper/shared.h"
@@ -26,7 +27,7 @@ class PoolAlarm {
 
   // Makes the next update_usage report to the shard, which needs a changed threshold too.
   void force_report(const PoolConfig& pool) {
-    state_.find_or_insert(pool.index)->reported_total_block_count = UINT64_MAX;
+    state_.find_or_insert(keys_[pool.index])->reported_total_block_count = UINT64_MAX;
   }
 
   // Emits the pool-wide events among the results of update_usage's operations. Complete phase.
@@ -41,7 +42,8 @@ class PoolAlarm {
 
   const NatConfig& config_;
   std::uint32_t partition_;
-  Table<std::uint8_t, State> state_;  // By pool index.
+  std::vector<std::uint8_t> keys_;  // By pool index. A pool keeps its key if its index changes.
+  Table<std::uint8_t, State> state_;
 };
 
 // Sums the usage of all partitions, and decides when the pool-wide alarm changes.
@@ -55,7 +57,7 @@ class SharedPoolUsage final : public SharedState {
     std::uint64_t is_raised = 0;
   };
 
-  // The keys are ReportUsage::key, and pool indexes.
+  // The keys are ReportUsage::key, and the pools' keys.
   Table<std::uint32_t, std::uint64_t> partition_block_counts_;
   Table<std::uint8_t, Total> total_;
   Table<std::uint32_t, BlockCapacity> partition_capacities_;

@@ -82,6 +82,8 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
     resolve_result<RecordLongerWindow>(result, now);
   } else if (result.is<RecordLostAnswers>()) {
     resolve_result<RecordLostAnswers>(result, now);
+  } else if (result.is<RecordLostSender>()) {
+    resolve_result<RecordLostSender>(result, now);
   } else if (result.is<RecordLoss>()) {
     resolve_result<RecordLoss>(result, now);
   } else if (result.is<SetBlock>()) {

@@ -353,10 +353,20 @@ void Evidence::remove_target(TargetRow target, FailuresRow failures) {
     suspicions->remove_event(target->suspicion_time);
 }
 
+bool Evidence::has_lost_answer(HostId source, AttemptClassMask class_mask, Time start,
+                               Time end) const {
+  return losses_.has_lost_answer(source, class_mask, start, end) ||
+         losses_.has_lost_sender([&](const RecordLostSender& loss) {
+           return (class_mask >> static_cast<unsigned>(loss.attempt_class) & 1U) != 0 &&
+                  std::max(start, loss.start) <= std::min(end, loss.end) &&
+                  targets_.peek({source, loss.target}) != nullptr;
+         });
+}
+
 bool Evidence::has_all_answers(const ScanQuery& query, const ScanWindow& window) const {
   const Time start = window.start_time;
   if (losses_.has_loss(start, window.end_time) ||
-      losses_.has_lost_answer(query.source, query.failed_class_mask, start, window.end_time)) {
+      has_lost_answer(query.source, query.failed_class_mask, start, window.end_time)) {
     return false;
   }
   // The rows of a shorter window do not show how far back their answers went.

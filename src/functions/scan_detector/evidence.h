@@ -64,7 +64,10 @@ class Evidence {
 
   void record_loss(const RecordLoss& loss) { losses_.record_loss(loss); }
   void record_loss(const RecordLostAnswers& loss) { losses_.record_loss(loss); }
+  void record_loss(const RecordLostSender& loss) { losses_.record_loss(loss); }
   const LossHistory& get_losses() const { return losses_; }
+  // As in LossHistory, and also for the lost packets of a sender that is a target of `source`.
+  bool has_lost_answer(HostId source, AttemptClassMask class_mask, Time start, Time end) const;
 
   bool has_targets(HostId source) const { return failures_.peek(source) != nullptr; }
   // Returns an upper bound on the failed and unknown targets in any window.

@@ -1,6 +1,7 @@
 #include "loss_history.h"
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 namespace chainkeeper::scan_detector {
@@ -46,6 +47,27 @@ void LossHistory::record_loss(const RecordLostAnswers& loss) {
   row->add_interval(loss.start, loss.end, loss.retention);
   row.set_deadline(
       std::max(row.get_deadline(), std::clamp(loss.end, Time{}, kNever) + row->retention));
+}
+
+void LossHistory::record_loss(const RecordLostSender& loss) {
+  std::optional<std::uint8_t> row_index;
+  for (std::uint8_t index = 0; index < kMaxSenderCount; ++index) {
+    const RecordLostSender* known = senders_.peek(index);
+    if (known == nullptr
+            ? !row_index
+            : known->target == loss.target && known->attempt_class == loss.attempt_class)
+      row_index = index;
+  }
+  if (!row_index) {
+    return record_loss(RecordLostAnswers{kAllSources, loss.start, loss.end, loss.retention, 0,
+                                         loss.attempt_class});
+  }
+  auto row = senders_.find(*row_index);
+  if (!row) *(row = senders_.insert(*row_index, Time{})) = loss;
+  row->start = std::min(row->start, loss.start);
+  row->end = std::clamp(std::max(row->end, loss.end), Time{}, kNever);
+  row.set_deadline(std::max(row.get_deadline(), row->end + std::clamp(loss.retention, Duration{},
+                                                                      kNever.time_since_epoch())));
 }
 
 void LossHistory::forget_source(HostId source) {

@@ -51,7 +51,7 @@ void LossReporter::report_shed_packets(const ShedPackets& report, Context& conte
                                  source == get_subscriber_id(settings_.plan, flow.remote_address);
       if (!is_own_packet) report_lost_replies(source, replies, report.start_time, context);
     };
-    if (replies.scope == LossScope::kPartition) {
+    if (replies.scope == LossScope::kPartition || replies.scope == LossScope::kSender) {
       report_source(kAllSources);
     } else if (replies.direction == Direction::kOutbound) {
       report_source(settings_.get_remote_source(flow.remote_address));
@@ -72,14 +72,16 @@ void LossReporter::report_lost_replies(HostId source, const LostReplies& replies
                                        Context& context) {
   const Direction direction =
       replies.direction == Direction::kInbound ? Direction::kOutbound : Direction::kInbound;
-  const bool has_target = replies.scope == LossScope::kFlow && source != kAllSources;
+  const bool has_sender = replies.scope == LossScope::kSender && settings_.is_version_4;
+  const bool has_target =
+      has_sender || (replies.scope == LossScope::kFlow && source != kAllSources);
   const LostReplyTable::Key key{source, has_target ? get_target(replies.flow, direction) : Target{},
                                 direction,
                                 get_attempt_class(replies.flow.protocol, replies.is_hairpin != 0)};
   lost_replies_.add_loss(key, replies.has_answer != 0, context.get_time());
   // The rest concerns the attempts that have already failed. A rejection changes none of them.
   if (replies.has_answer == 0) return;
-  if (has_target)
+  if (has_target && !has_sender)
     return call_source(direction, WithdrawTarget{{source}, key.target, {}, start_time}, context);
   const auto send_operation = [&](const auto& operation, bool is_for_one_shard) {
     if (direction == Direction::kOutbound) return context.defer_operation(operation);
@@ -87,6 +89,11 @@ void LossReporter::report_lost_replies(HostId source, const LostReplies& replies
   };
   const RecordLoss loss{start_time, context.get_time(), get_retention()};
   if (!settings_.is_version_4) return send_operation(loss, false);
+  if (has_sender) {
+    return send_operation(
+        RecordLostSender{loss.start, loss.end, loss.retention, 0, key.target, key.attempt_class},
+        false);
+  }
   send_operation(
       RecordLostAnswers{source, loss.start, loss.end, loss.retention, 0, key.attempt_class},
       source != kAllSources);

@@ -49,8 +49,9 @@ class LostReplyTable {
     // default 30 s. The row must not excuse all sources meanwhile.
     constexpr Duration kMaxOverloadDelay = std::chrono::seconds{30};
     const Time deadline = now + 2 * Duration{settings_.attempt_timeout} + kMaxOverloadDelay;
-    const auto row = key.source == kAllSources ? Table<Key, LossTimes>::Row{}
-                                               : rows_.find_or_insert(key, deadline);
+    const auto row = key.source == kAllSources && key.target == Target{}
+                         ? Table<Key, LossTimes>::Row{}
+                         : rows_.find_or_insert(key, deadline);
     if (row) row.set_deadline(deadline);
     LossTimes& times = row ? *row : open_class(key);
     (has_answer ? times.answer_time : times.rejection_time) = now;
@@ -64,6 +65,9 @@ class LostReplyTable {
     LossTimes times = summary == nullptr ? LossTimes{} : (*summary)[get_class_index(key)];
     if (rows_.get_row_count() == 0) return times;
     if (const LossTimes* row = rows_.peek(key)) times.merge_times(*row);
+    if (const LossTimes* row =
+            rows_.peek({kAllSources, key.target, key.direction, key.attempt_class}))
+      times.merge_times(*row);
     key.target = {};
     if (const LossTimes* row = rows_.peek(key)) times.merge_times(*row);
     return times;

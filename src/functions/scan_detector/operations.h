@@ -318,6 +318,22 @@ struct RecordLostAnswers {
   std::uint64_t get_shard_key() const { return source == kAllSources ? shard : hash_value(source); }
 };
 
+// Reports shed packets that may have been late answers to any failed attempts at one target.
+struct RecordLostSender {
+  static constexpr std::uint8_t kCode = 21;
+  using Result = bool;  // Never returned.
+
+  Time start;
+  Time end;
+  Duration retention{};  // As in RecordLoss.
+  std::uint32_t shard = 0;
+  Target target;
+  AttemptClass attempt_class = AttemptClass::kTcp;
+  std::uint8_t reserved = 0;
+
+  std::uint64_t get_shard_key() const { return shard; }
+};
+
 // The next four move blocks after a change of the subscriber prefixes.
 
 // Continues a block, unless the source has one that takes precedence.

@@ -36,6 +36,7 @@ void OutageMonitor::Reputation::add_credit(int amount) {
 OutageMonitor::OutageMonitor(TableSetup& setup, const Settings& settings,
                              const ReloadTracker& reloads, UntrackedHosts& untracked_hosts)
     : settings_(settings),
+      untracked_hosts_(untracked_hosts),
       services_(setup, settings, reloads, untracked_hosts),
       silence_samples_(setup, "silence_report"),
       slice_duration_(get_slice_duration(settings.attempt_timeout)),
@@ -59,7 +60,11 @@ void OutageMonitor::record_answer(const Packet& packet, Time now) {
   const ReputationRow subscriber =
       get_reputations(packet.flow)
           .find_or_insert(settings_.get_subscriber(packet.flow), now + kReputationTimeout);
-  if (!subscriber) return;
+  if (!subscriber) {
+    return untracked_hosts_.add_host(UntrackedHosts::Kind::kReputation,
+                                     settings_.get_subscriber(packet.flow),
+                                     now + kReputationTimeout);
+  }
   if (subscriber->first_answer_time == Time{}) subscriber->first_answer_time = now;
   subscriber->last_answer_time = now;
   if (packet.is_translated) subscriber->public_address = packet.public_address;
@@ -98,7 +103,10 @@ bool OutageMonitor::record_failure(const FlowKey& flow, Time attempt_time, Time 
   open_report(now).last_report_time = now + kReportedSlicesAfterFailure * slice_duration_;
   const bool has_history = failure_class != FailureClass::kUntracked;
   const ReputationRow subscriber = get_reputations(flow).find(subscriber_id);
-  if (!subscriber) return has_history;
+  // Without its row, the subscriber's failures are no sample of an outage, nor excused by one.
+  if (!subscriber)
+    return has_history &&
+           !untracked_hosts_.has_host(UntrackedHosts::Kind::kReputation, subscriber_id);
   subscriber->has_failed_since_answer = 1;
   if (attempt_time < subscriber->last_answer_time) {
     subscriber->add_credit(-1);

@@ -75,6 +75,7 @@ class OutageMonitor {
   Time get_next_report_time(Time now) const;
 
   const Settings& settings_;
+  UntrackedHosts& untracked_hosts_;
   ServiceHistory services_;
   Table<bool, ByIpVersion<SilenceSample>> silence_samples_;  // One row: of the next report.
   Duration slice_duration_;

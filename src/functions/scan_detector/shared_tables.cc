@@ -36,6 +36,7 @@ SharedTables::SharedTables(SharedSetup& setup)
   };
   setup.add_operation<RecordLoss>(execute);
   setup.add_operation<RecordLostAnswers>(execute);
+  setup.add_operation<RecordLostSender>(execute);
   setup.add_operation<RecordLongerWindow>(execute);
   setup.add_operation<EndFormerBlocks>(execute);
   setup.add_operation<ReportOutcomes>(

@@ -215,6 +215,11 @@ std::optional<bool> SourceTracker::execute(const RecordLostAnswers& operation, T
   return std::nullopt;
 }
 
+std::optional<bool> SourceTracker::execute(const RecordLostSender& operation, Time /*now*/) {
+  evidence_.record_loss(operation);
+  return std::nullopt;
+}
+
 std::optional<bool> SourceTracker::execute(const ImportBlock& operation, Time now) {
   const SourceRow source = find_or_add_source(
       operation.source, {operation.window, std::numeric_limits<std::uint32_t>::max()}, now);
@@ -418,8 +423,8 @@ bool SourceTracker::may_lack_answers(HostId host, const Source& source) const {
           : kNever;
   const LossHistory& losses = evidence_.get_losses();
   return losses.has_loss(recent->window_start_time, end_time) ||
-         losses.has_lost_answer(host, source.failed_class_mask, recent->window_start_time,
-                                end_time) ||
+         evidence_.has_lost_answer(host, source.failed_class_mask, recent->window_start_time,
+                                   end_time) ||
          (source.has_hairpin_timeout != 0 &&
           losses.has_loss(recent->window_start_time, end_time, /*is_hairpin=*/true));
 }

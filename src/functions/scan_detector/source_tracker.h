@@ -35,6 +35,7 @@ class SourceTracker {
   std::optional<bool> execute(const RecordLongerWindow& operation, Time now);
   std::optional<bool> execute(const RecordLoss& operation, Time now);
   std::optional<bool> execute(const RecordLostAnswers& operation, Time now);
+  std::optional<bool> execute(const RecordLostSender& operation, Time now);
   std::optional<bool> execute(const ImportBlock& operation, Time now);
   std::optional<bool> execute(const EndFormerBlocks& operation, Time now);
   std::optional<ImportBlock> execute(const TakeBlock& operation, Time now);

@@ -23,6 +23,7 @@ class UntrackedHosts {
     kInboundPublicFlow,  // Likewise.
     kUdpSender,          // By its host.
     kService,            // By its subscriber.
+    kReputation,         // Likewise.
   };
 
   explicit UntrackedHosts(TableSetup& setup)

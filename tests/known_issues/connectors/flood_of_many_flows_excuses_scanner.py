@@ -1,5 +1,5 @@
-"""While a gateway sheds a UDP flood to 20,000 subscribers, another subscriber's UDP scan is not
-blocked, although none of its packets is lost.
+"""While a gateway sheds a UDP flood from 20,000 ports to as many subscribers, another subscriber's
+UDP scan is not blocked, although none of its packets is lost.
 
 With --control the same flood goes to 20 subscribers.
 """
@@ -34,7 +34,8 @@ def send_flood() -> None:
     payload = b"ab" * 100 + b" c1x"
     frames = [
         OUTSIDE_HEADER
-        + build_udp(FLOOD_SOURCE, (f"100.64.{index // 250}.{index % 250 + 1}", 4000), payload)
+        + build_udp((FLOOD_SOURCE[0], FLOOD_SOURCE[1] + index),
+                    (f"100.64.{index // 250}.{index % 250 + 1}", 4000), payload)
         for index in range(RECEIVER_COUNT)]
     sender, start_time = socket.socket(type=socket.SOCK_DGRAM), time.monotonic()
     for index in range(FLOOD_SECONDS * PACKETS_PER_SECOND):

@@ -204,6 +204,18 @@ TEST_F(NamedPoolTest, EachPoolHasItsOwnLimitsAndAlarms) {
   }
 }
 
+TEST_F(NamedPoolTest, AlarmFollowsItsPoolWhenThePoolsAreReordered) {
+  map_address("100.65.7.1");
+  map_address("100.65.7.2");
+  ASSERT_THAT(take_events("nat_pool"), SizeIs(2));
+  std::string keys(kPoolKeys);
+  std::rotate(keys.begin() + static_cast<std::ptrdiff_t>(keys.find("[[function.pool]]")),
+              keys.begin() + static_cast<std::ptrdiff_t>(keys.rfind("[[function.pool]]")),
+              keys.end());
+  harness_->reload(make_config({keys}));
+  EXPECT_THAT(take_events("nat_pool"), IsEmpty());
+}
+
 TEST_F(NamedPoolTest, PlanSelectsThePoolUntilTheRelease) {
   const IpAddress subscriber = *parse_address("100.65.0.1");
   open_flow(kUdp, {subscriber, 1});

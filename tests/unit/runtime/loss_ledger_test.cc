@@ -51,6 +51,11 @@ class LossLedgerTest : public testing::Test {
       return false;
     }
     if (entry.scope == LossScope::kPartition) return true;
+    if (entry.scope == LossScope::kSender) {
+      return packet.direction == Direction::kOutbound
+                 ? Endpoint{flow.local_address, flow.local_port} == packet.local
+                 : Endpoint{flow.remote_address, flow.remote_port} == packet.remote;
+    }
     if (entry.scope == LossScope::kFlow) {
       return Endpoint{flow.local_address, flow.local_port} == packet.local &&
              Endpoint{flow.remote_address, flow.remote_port} == packet.remote;
@@ -117,6 +122,28 @@ TEST_F(LossLedgerTest, FloodWidensOnlyItsOwnReceiverOrType) {
   }
 }
 
+TEST_F(LossLedgerTest, FloodOfAFewSendersToManyReceiversNamesThoseAndKeepsOtherFlows) {
+  for (const Direction direction : {Direction::kInbound, Direction::kOutbound}) {
+    for (const auto& [sender_count, flow_count] : {std::pair(1U, 5000U), {8U, 50'000U}}) {
+      std::vector<ShedPacket> packets;
+      for (std::uint32_t index = 0; index < flow_count; ++index) {
+        const std::uint32_t sender = index % 1000 == 0 ? 100 + index : index % sender_count;
+        const bool is_inbound = direction == Direction::kInbound;
+        add_packet(
+            packets.emplace_back(ShedPacket{make_local(is_inbound ? index : sender, 0),
+                                            make_remote(is_inbound ? sender : index), direction}));
+      }
+      const std::vector<LostReplies> entries = take_report();
+      for (const LostReplies& entry : entries) ASSERT_NE(entry.scope, LossScope::kPartition);
+      for (std::size_t index = 0; index < packets.size(); index += index < 100 ? 1 : 25) {
+        ASSERT_TRUE(std::ranges::any_of(entries, [&](const LostReplies& entry) {
+          return covers_packet(entry, packets[index]);
+        })) << index;
+      }
+    }
+  }
+}
+
 // The model has the time of each flow's earliest loss that no report has named.
 TEST_F(LossLedgerTest, SteadyFloodOfThousandsOfFlowsIsNamedExactlyAndHoldsItsStartTimeBack) {
   constexpr std::uint32_t kFlowCount = 4000;
@@ -161,7 +188,7 @@ TEST_F(LossLedgerTest, KeepsAReportAndItsStartTimeUntilItIsTaken) {
 }
 
 TEST(LossRecordTest, RefusesABadSizeOrScope) {
-  const LostReplies entry{.scope = LossScope{3}};
+  const LostReplies entry{.scope = LossScope{4}};
   EXPECT_THROW(check_record(RecordKind::kLoss, get_bytes(entry)), DecodeError);
   EXPECT_THROW(check_record(RecordKind::kLoss, get_bytes(LostReplies{}).first(5)), DecodeError);
   EXPECT_NO_THROW(check_record(RecordKind::kLoss, get_bytes(LostReplies{})));

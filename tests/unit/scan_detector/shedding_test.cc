@@ -103,6 +103,38 @@ TEST_P(ScanSheddingTest, ScannerIsBlockedDuringFloodsAndStaysBlocked) {
   }
 }
 
+TEST(ScanSenderLossTest, FloodOfOneSenderConcernsOnlyTheSourcesThatHaveFailedAtIt) {
+  for (const bool is_remote : {false, true}) {
+    // The attempts are pending, have failed, or have caused a block.
+    for (const auto& [attempt_count, delay] : {std::pair(100, 1s), {99, 5s}, {100, 8s}}) {
+      for (const bool is_target : {false, true}) {
+        ScanChain chain({.partition_count = 1});
+        chain.use_live_clock();
+        chain.advance_time(1s);
+        const Endpoint local = make_endpoint("100.64.0.1", 23);
+        const Endpoint remote = make_endpoint("11.0.0.1", 23);
+        const Endpoint source = is_remote ? remote : local;
+        const Endpoint target = is_remote ? local : remote;
+        chain.send_syns(source, target, attempt_count);
+        chain.advance_time(delay);
+        std::vector<HarnessInput> flood;
+        for (int index = 1; index <= 10'000; ++index) {
+          flood.push_back({is_remote ? Direction::kOutbound : Direction::kInbound,
+                           make_segment(is_target ? target : offset_endpoint(target, 500),
+                                        offset_endpoint(source, index), kTcpSyn | kTcpAck)});
+        }
+        chain.shed_packets(flood);
+        chain.advance_time(5s);
+        if (attempt_count < 100) chain.send_syns(source, offset_endpoint(target, 200), 1);
+        chain.advance_time(5s);
+        EXPECT_EQ(chain.is_forwarded(make_segment(source, offset_endpoint(target, 300), kTcpSyn)),
+                  is_target)
+            << "is_remote " << is_remote << ", delay " << delay.count();
+      }
+    }
+  }
+}
+
 TEST_P(ScanSheddingTest, AnotherFlowsLostAnswerExcusesNoAttemptThatAnOverloadDelays) {
   const std::vector<HarnessInput> replies = send_attempts(1);
   chain.advance_time(10s);

@@ -88,6 +88,19 @@ TEST(ScanUntrackedTest, UsualAnswersThatGotNoRowExcuseTimeouts) {
   EXPECT_THAT(chain.take_scan_events(), IsEmpty());
 }
 
+TEST(ScanUntrackedTest, TimeoutsOfASubscriberWhoseReputationGotNoRowAreUnknown) {
+  for (const bool is_full : {false, true}) {
+    ScanChain chain({.detector_keys = "max_sources = 2", .partition_count = 1});
+    for (int index = 1; index <= (is_full ? 2 : 1); ++index)
+      chain.send_exchanges(offset_endpoint(kSubscriber, index), kServer, 1, kTcpSyn);
+    chain.advance_time(200s);
+    chain.send_exchanges(kSubscriber, kServer, 1, kTcpSyn);
+    chain.send_syns(kSubscriber, make_endpoint("11.0.0.0", 23), 120);
+    chain.advance_time(5s);
+    EXPECT_THAT(chain.take_event_types(), ElementsAre(is_full ? "scan_suspected" : "scan"));
+  }
+}
+
 TEST(ScanUntrackedTest, ResponsesToSendersThatGotNoRowAreNoScan) {
   ScanChain chain({.detector_keys = "max_subscriber_flows = 8\nshort_flow_timeout = '5s'",
                    .partition_count = 1});
