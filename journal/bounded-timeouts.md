@@ -43,7 +43,13 @@ With a third of its CPU time, a cluster of 96 partitions had these batch rates a
 - **A responder thread** was not built. It would get no CPU either while its process is throttled, and a paused process must look silent.
 - **The factors for jitter, distance and wrong suspicions** stay, below the bound. The oracle showed no fault of theirs.
 
+## What is left
+
+- The oracle's full matrix passes 117 of its 120 cases. The others add 1.2 to 1.3 s: two faults while every process runs a twentieth of the time, and the death of a shard's leader during a backlog of 2 s.
+- With a fifth of its CPU time, a simulated cluster still forwards almost nothing (`StarvedClusterKnownIssueTest`).
+- A real store node that is stopped for 45 ms of every 50 delayed packets by 0.36, 0.49 and 0.81 s, against 0.12, 1.4 and 1.8 s before. Those were single runs at a load average above 150 on 32 CPUs.
+
 ## Why a test depended on its seed
 
 `OverloadedShardCausesFewRepeatedBatches` repeated 36 to 540 batches. The queue outlasted Raft's election timeout, and the votes then timed out in it. Each partition that waited 2 s without a reply of the shard switched its instance.
-So the count followed the length of a random series of failed elections. Without those elections, the seeds that were run repeat none.
+So the count followed the length of a random series of failed elections. Without those elections, the seeds that were run repeat none. That overload no longer builds a backlog, so the test now halves the capacity again.

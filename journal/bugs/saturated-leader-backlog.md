@@ -11,4 +11,6 @@ A domain's cut, which gives a third of the hosts a second partition, made that w
 **Partly repaired.** At 3 Mpps, power losses left a partition 25 s behind in 5be4cb41, and the longest delay was 1.5 s in 3470d45a. Those are single runs, with other victims.
 Since 9021f995 the spacing follows the latency of a saturated leader. That has not run on 500 machines.
 
+With [bounded timeouts](../bounded-timeouts.md), a simulated leader with a third of the CPU time that it needs keeps every wait below 1 s (`SaturationTest.LeaderWithAThirdOfTheCpuTimeThatItNeedsBuildsNoBacklog`). That test was not run on the earlier code.
+
 **To reproduce,** run [this command](slow-gateway-backlog.md), and read the trials at 6.25 Mpps.

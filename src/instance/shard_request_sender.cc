@@ -43,7 +43,10 @@ void ShardRequestSender::handle_reply(const NodeId& from, MonotonicTime now) {
   if (found == leaders_.end()) return;
   Leader& leader = found->second;
   if (const auto write_time = std::exchange(leader.unanswered_time, std::nullopt)) {
-    leader.round_trip_time = smooth_delay(leader.round_trip_time, now - *write_time, /*weight=*/4);
+    // A queue delays two replies in a row. A pause delays one, and no spacing shortens it.
+    const Duration previous = std::exchange(leader.last_round_trip_time, now - *write_time);
+    leader.round_trip_time = smooth_delay(
+        leader.round_trip_time, std::min(previous, leader.last_round_trip_time), /*weight=*/4);
   }
   leader.reply_time = now;
 }

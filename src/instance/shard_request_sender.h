@@ -37,6 +37,7 @@ class ShardRequestSender {
     MonotonicTime write_time;
     double recent_write_count = 0;  // At `write_time`. It falls by one per spacing.
     Duration round_trip_time{};     // Smoothed.
+    Duration last_round_trip_time{};
     std::vector<MessageBuffer> held_requests;
   };
 

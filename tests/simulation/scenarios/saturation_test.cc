@@ -3,6 +3,8 @@
 #include <set>
 #include <utility>
 
+#include <gtest/gtest-spi.h>
+
 #include "simulation/scenarios/scenario.h"
 #include "store/store_node.h"
 
@@ -50,6 +52,14 @@ class SaturationTest : public Scenario {
     return 100 * outcome_count / 8 / normal_rate;
   }
 
+  // Makes the input of the last 2 s cost `cpu_count` CPUs.
+  void set_cpu_demand(Cluster& cluster, int cpu_count) {
+    int input_count = 0;
+    for (const auto& [process, count] : input_counts) input_count += count;
+    for (Process* process : cluster.get_network().get_processes())
+      process->set_input_cost(Duration{2s} * cpu_count / input_count);
+  }
+
   int measure_result_rate(Cluster& cluster) {
     result_count = 0;
     cluster.run_for(2s);
@@ -66,17 +76,64 @@ class SaturationTest : public Scenario {
 TEST_F(SaturationTest, ClusterThatLacksTwoThirdsOfItsCpusKeepsAQuarterOfItsBatchRate) {
   Cluster& cluster = start_observed_cluster(/*cpu_count=*/2);
   const int normal_rate = measure_result_rate(cluster);
-  int input_count = 0;
-  for (const auto& [process, count] : input_counts) input_count += count;
-  const Duration input_cost = Duration{2s} * 6 / input_count;
-  for (Process* process : cluster.get_network().get_processes())
-    process->set_input_cost(input_cost);
+  set_cpu_demand(cluster, /*cpu_count=*/6);
   cluster.run_for(4s);
   const int rate = measure_result_rate(cluster);
   ASSERT_LT(rate, normal_rate / 2);
   EXPECT_GE(rate, normal_rate / 4);
   EXPECT_LT(cluster.get_edge(0).get_longest_wait(), 1s);
   EXPECT_LE(repeated_batch_count, batches.size() / 8);
+  cluster.finish();
+}
+
+using StarvedClusterKnownIssueTest = SaturationTest;
+
+// The queries and notices of waiting clients then take a third of the CPU time.
+TEST_F(StarvedClusterKnownIssueTest, ClusterWithAFifthOfItsCpuTimeKeepsForwarding) {
+  Cluster& cluster = start_observed_cluster(/*cpu_count=*/2);
+  cluster.run_for(2s);
+  set_cpu_demand(cluster, /*cpu_count=*/10);
+  cluster.run_for(8s);
+  const std::int64_t wait = cluster.get_edge(0).get_longest_wait() / 1ms;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, 1000), "wait");
+  cluster.finish();
+}
+
+// Its process is never descheduled, as on a host with one CPU.
+TEST_F(SaturationTest, LeaderWithAThirdOfTheCpuTimeThatItNeedsBuildsNoBacklog) {
+  settings.mean_burst_interval = 1ms;
+  settings.store_count = settings.partition_count = settings.instance_count = 6;
+  Cluster& cluster = start_cluster();
+  cluster.get_network().share_cpus(/*cpu_count=*/32);
+  Process* leader = wait_for_leader(kFirstPartition).process;
+  int input_count = 0;
+  cluster.get_network().add_delivery_observer(
+      [&](const Envelope& envelope) { input_count += envelope.to == leader ? 1 : 0; });
+  cluster.run_for(1s);
+  leader->set_input_cost(Duration{3s} / input_count);
+  Duration longest_wait{};
+  for (int step = 0; step < 60; ++step) {
+    cluster.run_for(100ms);
+    longest_wait = std::max(longest_wait, cluster.get_edge(0).get_longest_wait());
+  }
+  EXPECT_LT(longest_wait / 1ms, 1000);
+  cluster.finish();
+}
+
+// The share is too small for a handover. The instances space their requests by their number.
+TEST_F(SaturationTest, ShardLeaderThatLosesAFifthOfItsTimeAddsLittleDelay) {
+  settings.instance_count = 160;
+  settings.store_count = settings.partition_count = 6;
+  settings.mean_burst_interval = 2ms;
+  settings.network.latency = 1500us;
+  Cluster& cluster = start_cluster();
+  wait_for_leader(kFirstShard).process->throttle(20ms, 100ms, 60s);
+  Duration longest_wait{};
+  for (int step = 0; step < 400; ++step) {
+    cluster.run_for(5ms);
+    longest_wait = std::max(longest_wait, cluster.get_edge(0).get_longest_wait());
+  }
+  EXPECT_LT(longest_wait / 1ms, 100);
   cluster.finish();
 }
 
