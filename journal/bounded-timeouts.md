@@ -45,7 +45,7 @@ With a third of its CPU time, a cluster of 96 partitions had these batch rates a
 
 ## What is left
 
-- The oracle's full matrix passes 117 of its 120 cases. The others add 1.2 to 1.3 s: two faults while every process runs a twentieth of the time, and the death of a shard's leader during a backlog of 2 s.
+- The oracle's full matrix passes 117 of its 120 cases. The others add 1.0 to 2.4 s. In two, every process runs for at most a tenth of the time; in the third, a backlog of over 2 s precedes the fault.
 - With a fifth of its CPU time, a simulated cluster still forwards almost nothing (`StarvedClusterKnownIssueTest`).
 - A real store node that is stopped for 45 ms of every 50 delayed packets by 0.36, 0.49 and 0.81 s, against 0.12, 1.4 and 1.8 s before. Those were single runs at a load average above 150 on 32 CPUs.
 
