@@ -147,7 +147,8 @@ class Context {
 
   // Declares that this packet took about `cost` of CPU time, if that is far more than usual. Under
   // overload, the subscribers with the highest cost are shed first. Compute it from counts of work,
-  // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time.
+  // never from a clock. Calls add up, to at most 1 s. It has no effect in capture time. The cost of
+  // a deferred timer counts towards kMaxWorkPerProgress instead.
   virtual void report_cost(Duration /*cost*/) {}
 
   // For the chain's first function, and an inbound IPv4 packet: declares that it now drops each

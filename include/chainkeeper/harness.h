@@ -28,6 +28,7 @@ struct HarnessResult {
   std::vector<GeneratedPacket> generated_packets;
   bool was_payload_omitted = false;      // After Context::waive_payload in an earlier batch.
   std::optional<PortBitmap> open_ports;  // From Context::report_open_ports.
+  Duration reported_cost{};              // From Context::report_cost, with a live clock.
 };
 
 struct HarnessInput {
@@ -113,6 +114,10 @@ class Harness {
   // Returns the size of all rows, and of all replicated changes so far.
   std::size_t count_state_bytes() const;
   std::size_t count_delta_bytes() const;
+
+  // Returns the most table accesses that one batch, with its timers and shared operations, has made
+  // since the previous call. It should not grow with the tables.
+  std::uint64_t take_max_work_count();
 
   // Returns a hash of all rows of all tables, listed or not.
   std::uint64_t compute_state_digest() const;

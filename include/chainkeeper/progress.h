@@ -65,10 +65,12 @@ inline constexpr Duration kFragmentHoldTimeout = std::chrono::seconds(1);
 
 // For each phase of each function. If more are due, the next record follows at once.
 inline constexpr std::size_t kMaxTimersPerProgress = 1024;
-// A progress record also runs no further timer once its timers have visited this many rows of
-// groups. Each query counts as kRowsPerGroupQuery further rows.
-inline constexpr std::size_t kMaxVisitedRowsPerProgress = 4096;
-inline constexpr std::size_t kRowsPerGroupQuery = 4;
+// A progress record also runs no further timer once its timers have done this much work. A row
+// that they insert or erase, in any kind of table, is one unit.
+inline constexpr std::size_t kMaxWorkPerProgress = 32'768;
+inline constexpr std::size_t kWorkPerVisitedRow = 8;  // By a group query or a TableSweep.
+inline constexpr std::size_t kWorkPerGroupQuery = 32;
+inline constexpr Duration kCostPerWorkUnit{100};  // See Context::report_cost.
 // The deferred timers that a shard runs before one operation.
 inline constexpr std::size_t kMaxTimersPerOperation = 8;
 

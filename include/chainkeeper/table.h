@@ -269,12 +269,17 @@ class Table {
     std::uint32_t slot = detail::find_used_slot(table_, first_slot);
     for (; slot != kNoSlot && slot - first_slot < slot_count;
          slot = detail::find_used_slot(table_, slot + 1)) {
+      ++lookup_.read_row_count;
       const std::uint8_t* row = lookup_.pages.locate_row(slot, kRowBytes);
       visit(load_unaligned<Key>(row + detail::kWordBytes),
             *reinterpret_cast<const Value*>(row + kValueOffset), detail::get_row_deadline(row));
     }
     return slot;
   }
+
+  // Adds to the work of the current progress record; see kMaxWorkPerProgress. Every instance must
+  // pass the same count.
+  void charge_work(std::size_t work_count) { detail::charge_work(table_, work_count); }
 
   // Sets `void(const Key&, const Value&, Time now, Json& key, Json& value)`, which presents a row
   // in state listings. Rows of a table without a describer, and rows for which it leaves `key`
@@ -316,6 +321,7 @@ class Table {
 
   // Returns the row of `key`, which becomes the recent one, or null.
   [[gnu::noinline]] const std::uint8_t* search_index(PaddedKey key) const {
+    ++lookup_.read_row_count;
     std::uint8_t* row = nullptr;
     const std::uint32_t slot = lookup_.index.find(hash_key(key), [&](std::uint32_t found) {
       row = lookup_.pages.locate_row(found, kRowBytes);

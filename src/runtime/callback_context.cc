@@ -230,13 +230,16 @@ void CallbackContext::waive_payload(Duration lifetime) {
 }
 
 void CallbackContext::report_cost(Duration cost) {
-  require_packet("report_cost");
   // The next regular report could follow many such packets, and so a failure timeout.
   constexpr Duration kMinProgressCost = std::chrono::microseconds(30);
   if (cost >= kMinProgressCost && position_.report_progress) position_.report_progress();
   if (!position_.has_live_clock) return;
   constexpr Duration kMaxCost = std::chrono::seconds(1);
   cost = std::clamp(cost, Duration::zero(), kMaxCost);
+  if (packet_ == nullptr) {
+    timer_cost_ += cost;
+    return;
+  }
   if (const Action* earlier = find_action(ActionKind::kReportCost)) {
     cost = std::min(Duration{earlier->address} + cost, kMaxCost);
   }

@@ -63,7 +63,12 @@ class CallbackContext final : public Context {
   using Context::set_progress;
 
   // The next callbacks are deferred timers with this deadline, until it is kNever.
-  void set_timer_deadline(Time deadline) { timer_deadline_ = deadline; }
+  void set_timer_deadline(Time deadline) {
+    timer_deadline_ = deadline;
+    timer_cost_ = {};
+  }
+  // Returns what the callbacks since then have passed to report_cost.
+  Duration get_timer_cost() const { return timer_cost_; }
 
   void mark_deferred() { callback_.is_deferred = true; }
   void mark_dropped() { callback_.is_dropped = true; }
@@ -175,6 +180,7 @@ class CallbackContext final : public Context {
   FunctionOutput& output_;
   std::uint64_t discarded_event_count_ = 0;
   Time timer_deadline_ = kNever;
+  Duration timer_cost_{};
   bool is_refusing_ = false;
   bool is_in_command_ = false;
   bool returns_events_ = false;  // See CommandTexts::audit.

@@ -16,7 +16,6 @@ namespace {
 
 // A random cache miss costs 27 ns among 16 that overlap, and 9 ns among 256.
 constexpr std::size_t kPrefetchGroupSize = 256;
-constexpr std::size_t kMinExpiryWaveSize = 1024;
 constexpr int kMaxPrefetchRoundCount = 3;
 
 // Selects the packets that a function sees.
@@ -265,6 +264,7 @@ void FunctionExecutor::reset_output(FunctionOutput& output) const {
     output.deltas[to_index(phase)].clear();
   }
   output.function_id = position_.function_id;
+  output.timer_byte_count = 0;
   output.actions.clear();
   output.emitted_bytes.clear();
   output.events.clear();
@@ -311,15 +311,15 @@ void FunctionExecutor::prefetch_completion_rows(const ParsedBatch& batch,
 void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                                   std::uint64_t sequence, Time now, CallbackContext& context) {
   if (!tables_.has_due_rows(phase, now)) return;
-  std::size_t row_count = 0;
+  ResultLimiter& limiter = get_limiter(phase);
+  const std::size_t earlier_byte_count = limiter.count_bytes();
   tables_.expire_rows(
       phase, now,
       [&](std::size_t table_index, detail::RawRow row) {
-        ++row_count;
         run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
       },
       &bound.declarations);
-  if (row_count >= kMinExpiryWaveSize) get_limiter(phase).exclude_timers();
+  limiter.exclude_timers(earlier_byte_count);
 }
 
 // The context must have the progress record and its time.
@@ -327,11 +327,11 @@ void FunctionExecutor::run_deferred_timers(Phase phase, const BoundFunction& bou
                                            std::size_t record_index, std::uint64_t sequence,
                                            CallbackContext& context) {
   tables_.expire_deferred_rows(
-      phase, context.get_progress().complete_until,
-      {kMaxTimersPerProgress, kMaxVisitedRowsPerProgress},
+      phase, context.get_progress().complete_until, {kMaxTimersPerProgress, kMaxWorkPerProgress},
       [&](std::size_t table_index, detail::RawRow row) {
         context.set_timer_deadline(detail::get_row_deadline(row.data));
         run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
+        row.table->charge_work(context.get_timer_cost() / kCostPerWorkUnit);
       },
       &bound.declarations);
   context.set_timer_deadline(kNever);

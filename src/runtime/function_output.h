@@ -72,6 +72,7 @@ struct FunctionOutput {
   };
 
   ProgressRow start_progress;
+  std::size_t timer_byte_count = 0;  // What exact timers have added, as ResultLimiter counts it.
   ByteWriter deferred_operations;
   std::vector<Call> calls;
   std::vector<Completion> completions;

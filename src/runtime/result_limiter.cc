@@ -9,7 +9,7 @@ bool ResultLimiter::check_packet(std::uint64_t sequence) {
     const auto next = refusals_->upper_bound(sequence);
     return next != refusals_->begin() && sequence < std::prev(next)->second;
   }
-  is_full_ = is_full_ || count_bytes() >= timer_byte_count_ + kMaxResultBytes;
+  is_full_ = is_full_ || count_bytes() >= output_->timer_byte_count + kMaxResultBytes;
   if (!is_full_) unchecked_packet_count_ = kCheckInterval;
   return is_full_;
 }

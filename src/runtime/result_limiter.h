@@ -11,7 +11,7 @@ namespace chainkeeper {
 // The ends of ranges of sequence numbers, by their starts.
 using SequenceRanges = std::map<std::uint64_t, std::uint64_t>;
 
-// Bounds what one phase of one function adds to a batch's result, which must fit one message. The
+// Bounds what the packets of a batch add to one function's result, in both phases together. The
 // log fixes each batch, so every instance decides alike. The verifier cuts other batches, and
 // repeats the logged decisions instead.
 class ResultLimiter {
@@ -27,15 +27,18 @@ class ResultLimiter {
   // From now on it refuses exactly the packets of `ranges`, and discards no event.
   void repeat_refusals(SequenceRanges ranges) { refusals_ = std::move(ranges); }
 
-  void begin_batch(const FunctionOutput& output) {
+  void begin_batch(FunctionOutput& output) {
     output_ = &output;
     unchecked_packet_count_ = refusals_ ? 0 : kCheckInterval;
-    timer_byte_count_ = 0;
     is_full_ = false;
   }
 
-  // Called after many timers. Their result is bounded by the tables, and must cost no packet.
-  void exclude_timers() { timer_byte_count_ = count_bytes(); }
+  std::size_t count_bytes() const;
+
+  // Call it after exact timers, with the result of count_bytes before them. They cost no packet.
+  void exclude_timers(std::size_t earlier_byte_count) {
+    output_->timer_byte_count += count_bytes() - earlier_byte_count;
+  }
 
   bool refuses_packet(std::uint64_t sequence) {
     return --unchecked_packet_count_ < 0 && check_packet(sequence);
@@ -49,15 +52,13 @@ class ResultLimiter {
   static constexpr int kCheckInterval = 32;
 
   bool check_packet(std::uint64_t sequence);
-  std::size_t count_bytes() const;
 
   const TableSet& tables_;
   Phase phase_;
   std::optional<SequenceRanges> refusals_;
-  const FunctionOutput* output_ = nullptr;
+  FunctionOutput* output_ = nullptr;
   int unchecked_packet_count_ = 0;
   bool is_full_ = false;
-  std::size_t timer_byte_count_ = 0;
 };
 
 }  // namespace chainkeeper

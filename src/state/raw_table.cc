@@ -113,6 +113,7 @@ RawRow RawTable::insert_row(const std::uint8_t* key, std::uint32_t hash, Time de
   add_to_group(slot, row.data);
   schedule_row(slot, deadline);
   ++insertion_count_;
+  charge_work(1);
   summary_.inserted_table_mask |= get_table_bit();
   return row;
 }
@@ -130,6 +131,7 @@ void RawTable::erase_row(RawRow row) {
   const std::uint32_t slot = index_.erase_if(
       hash_row(row.data), [&](std::uint32_t found) { return rows_.get_row(found) == row.data; });
   CHECK_INVARIANT(slot != detail::SlotIndex::kNoSlot, "a row was used after its callback returned");
+  charge_work(1);
   remove_from_group(slot);
   slots_.mark_free(slot);
   clear_row(row.data, get_row_byte_count());
@@ -150,12 +152,14 @@ void RawTable::insert_keyless_rows(std::span<std::uint32_t> slots) {
                              static_cast<std::uint64_t>(kNever.time_since_epoch().count()));
     ++keyless_row_count_;
   }
+  charge_work(slots.size());
   // A slot that this batch has used before needed no prefetch.
   insertion_count_ += opened_slots_.size() - opened_count;
   summary_.inserted_table_mask |= get_table_bit();
 }
 
 void RawTable::erase_keyless_rows(std::span<const std::uint32_t> slots) {
+  charge_work(slots.size());
   select_by_row_size<SizedKeylessEraser>(get_row_byte_count())(*this, slots);
 }
 
@@ -227,6 +231,9 @@ Time RawTable::find_queued_deadline(Time now, ExpiryPrefetcher prefetcher) {
 
 // Most of these timers are outdated, since their rows were extended or erased.
 void RawTable::load_next_timers(Time now, ExpiryPrefetcher prefetcher) {
+  // The rows of further timers would leave the cache before their turn.
+  constexpr std::size_t kMaxPrefetchedRowCount = 1024;
+  std::size_t imminent_count = 0;
   const std::span<const std::uint32_t> slots = timers_.take_next_slots(now);
   for (const std::uint32_t slot : slots) slots_.prefetch(slot);
   for (PrefetchQueue queue; const std::uint32_t slot : slots) {
@@ -235,7 +242,8 @@ void RawTable::load_next_timers(Time now, ExpiryPrefetcher prefetcher) {
   for (const std::uint32_t slot : slots) {
     const Time deadline = get_timer_deadline(rows_.get_row(slot));
     timers_.schedule(slot, deadline);
-    if (timers_.is_imminent(deadline)) prefetcher(rows_.get_row(slot));
+    if (timers_.is_imminent(deadline) && imminent_count++ < kMaxPrefetchedRowCount)
+      prefetcher(rows_.get_row(slot));
   }
 }
 
@@ -352,14 +360,19 @@ void RawTable::visit_groups(std::uint64_t first_group, std::uint64_t last_group,
                             const std::function<void(RawRow)>& visit) {
   if (!get_group_) throw std::logic_error("Table::visit_group requires set_group_function");
   const int ignored_bit_count = static_cast<int>(std::bit_width(first_group ^ last_group));
+  const auto get_slot_group = [&](std::uint32_t slot) {
+    return get_group_(rows_.get_row(slot) + kWordBytes);
+  };
   std::vector<std::uint32_t> slots =
       find_or_build_index(ignored_bit_count)
-          .find_slots(hash_group(first_group, ignored_bit_count), slots_);
+          .find_slots(hash_group(first_group, ignored_bit_count), slots_, [&](std::uint32_t slot) {
+            return hash_group(get_slot_group(slot), ignored_bit_count);
+          });
   std::erase_if(slots, [&](std::uint32_t slot) {
-    const std::uint64_t group = get_group_(rows_.get_row(slot) + kWordBytes);
+    const std::uint64_t group = get_slot_group(slot);
     return group < first_group || group > last_group;
   });
-  summary_.visited_row_count += kRowsPerGroupQuery + slots.size();
+  charge_work(kWorkPerGroupQuery + slots.size() * kWorkPerVisitedRow);
   visit_in_key_order(slots, visit);
 }
 
@@ -385,6 +398,8 @@ void RawTable::visit_rows_if(const detail::RowPredicate& is_selected,
   visit_rows([&](std::uint32_t slot, ByteView row) {
     if (is_selected(row.data())) slots.push_back(slot);
   });
+  summary_.read_row_count += get_row_count();
+  charge_work(slots.size() * kWorkPerVisitedRow);
   visit_in_key_order(slots, visit);
 }
 
@@ -468,6 +483,8 @@ void load_prefetched_rows(RawTable& table) {
 }
 
 void mark_durable(RawTable& table) { table.mark_durable(); }
+
+void charge_work(RawTable& table, std::size_t work_count) { table.charge_work(work_count); }
 
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline) {
   return table.insert_row(key, hash, deadline);

@@ -30,8 +30,11 @@ struct DeadlineBounds {
 // them.
 struct PhaseSummary {
   std::size_t opened_byte_count = 0;  // An upper bound of the row changes in the next delta.
-  // Of the group queries since the current timers began, as kMaxVisitedRowsPerProgress counts them.
-  std::size_t visited_row_count = 0;
+  // The total as kMaxWorkPerProgress counts it. A callback adds the same on every instance.
+  std::uint64_t charged_work_count = 0;
+  // The total of the index searches and the scanned rows. Caches and prefetch callbacks change it,
+  // so no result may depend on it.
+  std::uint64_t read_row_count = 0;
   // These have a bit for the index of each table with work for the named method.
   std::uint64_t opened_table_mask = 0;      // write_delta
   std::uint64_t prefetched_table_mask = 0;  // prefetch_buckets and prefetch_found_rows
@@ -52,12 +55,14 @@ class RawTable {
            bool tracks_changes, PhaseSummary& summary);
 
   detail::TableLookup get_lookup() {
-    return {index_, rows_, open_row_, prefetch_list_, hash_seed_};
+    return {index_, rows_, open_row_, prefetch_list_, hash_seed_, summary_.read_row_count};
   }
   detail::RawRow open_row(std::uint32_t slot);
   detail::RawRow insert_row(const std::uint8_t* key, std::uint32_t hash, Time deadline);
   void erase_row(detail::RawRow row);
   void reschedule_row(const std::uint8_t* row, Time deadline);
+
+  void charge_work(std::size_t work_count) { summary_.charged_work_count += work_count; }
 
   void insert_keyless_rows(std::span<std::uint32_t> slots);
   void erase_keyless_rows(std::span<const std::uint32_t> slots);

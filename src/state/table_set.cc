@@ -112,14 +112,14 @@ void TableSet::expire_bounded_rows(Phase phase, DeadlineBounds& bounds, Time now
                                    ExpiryBudget budget, ExpiryHandler handler,
                                    const TableDeclarations* declarations) {
   now = std::min(now, kNever - Duration{1});
-  std::size_t& visited_row_count = summaries_[to_index(phase)].visited_row_count;
-  visited_row_count = 0;
+  const std::uint64_t& work_count = summaries_[to_index(phase)].charged_work_count;
+  const std::uint64_t start_work_count = work_count;
   for (bool has_budget = true; has_budget;) {
     const std::size_t index = update_bounds(bounds, now, declarations);
     if (bounds.earliest > now) return;
     has_budget = entries_[index].table->expire_rows(bounds.earliest, [&](detail::RawRow row) {
       handler(index, row);
-      return --budget.timer_count > 0 && visited_row_count < budget.visited_row_count;
+      return --budget.timer_count > 0 && work_count - start_work_count < budget.work_count;
     });
   }
 }
@@ -128,6 +128,13 @@ Time TableSet::find_deferred_deadline(Phase phase, Time now) {
   DeadlineBounds& bounds = summaries_[to_index(phase)].deferred;
   if (bounds.earliest <= now) update_bounds(bounds, now, nullptr);
   return bounds.earliest <= now ? bounds.earliest : kNever;
+}
+
+std::uint64_t TableSet::count_work() const {
+  std::uint64_t count = 0;
+  for (const PhaseSummary& summary : summaries_)
+    count += summary.charged_work_count + summary.read_row_count;
+  return count;
 }
 
 std::uint64_t TableSet::take_table_mask(std::uint64_t PhaseSummary::*mask) {

@@ -15,7 +15,7 @@ namespace chainkeeper {
 // Both counts are above 0. The timer that exhausts one of them is the last.
 struct ExpiryBudget {
   std::size_t timer_count = SIZE_MAX;
-  std::size_t visited_row_count = SIZE_MAX;  // See PhaseSummary.
+  std::size_t work_count = SIZE_MAX;  // As in PhaseSummary::charged_work_count.
 };
 
 inline constexpr std::size_t kPhaseCount = 2;
@@ -86,6 +86,9 @@ class TableSet {
   void prefetch_found_rows();
   // Loads the rows that the next insertions will take.
   void prefetch_free_rows();
+
+  // Returns the work of all accesses so far, charged or not.
+  std::uint64_t count_work() const;
 
   // Returns an upper bound of the size of the row changes in the next delta.
   std::size_t count_opened_bytes(Phase phase) const {

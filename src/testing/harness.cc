@@ -112,6 +112,7 @@ class Harness::Implementation {
     ByteWriter parser_actions;
     full_batch_.write_parser_actions(parser_actions);
 
+    const std::uint64_t start_work_count = count_work(partition);
     std::vector<ActionList> actions{{parser_actions.get_view(), {}}};
     for (std::size_t function = 0; function < partition.functions.size(); ++function) {
       FunctionState& function_state = partition.functions[function];
@@ -121,6 +122,8 @@ class Harness::Implementation {
       full_batch_.apply_actions(actions.back());
       header_batch_.apply_actions(actions.back());
     }
+
+    max_work_count = std::max(max_work_count, count_work(partition) - start_work_count);
 
     std::vector<HarnessResult> results;
     visit_outcomes(records, actions, partition.next_sequence, [&](const Outcome& outcome) {
@@ -188,8 +191,18 @@ class Harness::Implementation {
   Progress progress;
   Time progress_limit = kNever;
   std::size_t delta_byte_count = 0;
+  std::uint64_t max_work_count = 0;
 
  private:
+  std::uint64_t count_work(const Partition& partition) const {
+    std::uint64_t count = 0;
+    for (std::size_t function = 0; function < shards.size(); ++function) {
+      count += partition.functions[function].executor->get_tables().count_work();
+      for (const auto& shard : shards[function]) count += shard->get_tables().count_work();
+    }
+    return count;
+  }
+
   void run_function(std::uint32_t partition, std::size_t function, FunctionState& function_state,
                     const ParsedBatch& batch) {
     std::vector<ByteWriter> results(shards[function].size());
@@ -221,7 +234,8 @@ class Harness::Implementation {
 
   HarnessResult make_result(const Outcome& outcome) const {
     HarnessResult result{.is_forwarded = outcome.verdict == Verdict::kForward,
-                         .bytes = {outcome.packet.begin(), outcome.packet.end()}};
+                         .bytes = {outcome.packet.begin(), outcome.packet.end()},
+                         .reported_cost = outcome.reported_cost};
     if (outcome.open_ports != nullptr)
       result.open_ports = load_unaligned<PortBitmap>(outcome.open_ports);
     if (!result.is_forwarded) {
@@ -478,6 +492,10 @@ std::size_t Harness::count_state_bytes() const {
 }
 
 std::size_t Harness::count_delta_bytes() const { return implementation_->delta_byte_count; }
+
+std::uint64_t Harness::take_max_work_count() {
+  return std::exchange(implementation_->max_work_count, 0);
+}
 
 std::uint64_t Harness::compute_state_digest() const {
   std::uint64_t digest = 0;

@@ -15,3 +15,7 @@ foreach(source ${fuzzer_sources})
   target_link_libraries(${name} PRIVATE chainkeeper_test_include chainkeeper_cli chainkeeper_testing
     chainkeeper_functions)
 endforeach()
+
+add_executable(ids_cost_search EXCLUDE_FROM_ALL ids_cost/ids_cost_search.cc)
+target_link_libraries(ids_cost_search PRIVATE chainkeeper_test_include chainkeeper_cli
+  chainkeeper_testing chainkeeper_functions PkgConfig::jemalloc)

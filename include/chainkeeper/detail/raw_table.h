@@ -114,6 +114,7 @@ struct TableLookup {
   RowOpener open_row;
   PrefetchList& prefetch_list;
   std::uint64_t hash_seed;
+  std::uint64_t& read_row_count;
 };
 
 // `key` is padded to whole words. `seed` is random per process, so that remote hosts cannot choose
@@ -136,6 +137,7 @@ struct TableLookup {
 TableLookup get_table_lookup(RawTable& table);
 void load_prefetched_rows(RawTable& table);
 void mark_durable(RawTable& table);
+void charge_work(RawTable& table, std::size_t work_count);
 
 // `key` is absent and padded to whole words, and `hash` is its hash_key.
 RawRow insert_row(RawTable& table, const std::uint8_t* key, std::uint32_t hash, Time deadline);

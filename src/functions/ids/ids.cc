@@ -140,6 +140,10 @@ class IntrusionDetector : public Function {
         process_datagram(packet, find_headers(packet), context, counters);
       }
     });
+    report_cost_since(earlier_cost, context);
+  }
+
+  void report_cost_since(Duration earlier_cost, Context& context) const {
     const Duration cost = matcher_.get_total_cost() - earlier_cost;
     if (cost >= kMinReportedCost) context.report_cost(cost);
   }
@@ -244,8 +248,10 @@ class IntrusionDetector : public Function {
 
   // The final matches may block `flow`, and then store no row.
   void finish_flow(const FlowKey& key, Flow& flow, Context& context) {
+    const Duration earlier_cost = matcher_.get_total_cost();
     inspector_.erase_rows(key, flow);
     inspector_.finish_matches(key, flow, context, counters_.get_counters());
+    report_cost_since(earlier_cost, context);
   }
 
   const Settings settings_;

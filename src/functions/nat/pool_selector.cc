@@ -34,7 +34,10 @@ PoolSelector::PoolSelector(TableSetup& setup, const NatConfig& config, const Ali
       sessions_(sessions),
       plans_(setup, kPlanTableName, {.is_durable = true}),
       limiter_plans_(setup, kLimiterPlanTableName, {.is_durable = true}),
-      sole_limiter_(setup, "sole_limiter", {.is_durable = true}) {
+      sole_limiter_(setup, "sole_limiter", {.is_durable = true}),
+      former_plans_(setup, "plan_sweep", plans_,
+                    detail::make_former_subscriber_visitor(
+                        config.plan, [this](HostId host, Context&) { erase_plan(host); })) {
   limiter_plans_.set_group_function([](const LimiterPlanKey& key) { return key.subscriber; });
 }
 
@@ -210,10 +213,6 @@ std::optional<HostId> PoolSelector::observe_command(const Json& command, std::ui
   const auto [subscriber, plan_name] = parse_plan_command(command, config_.plan, partition);
   assign_plans(subscriber, {{plans->first, plan_name}}, hash_plan_name(plan_name), now);
   return subscriber;
-}
-
-void PoolSelector::erase_former_subscribers(const detail::RangeTracker& ranges) {
-  for (const HostId host : ranges.list_former_subscribers(plans_)) erase_plan(host);
 }
 
 void PoolSelector::erase_plan(HostId subscriber, Time command_cutoff) {

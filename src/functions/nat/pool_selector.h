@@ -45,7 +45,7 @@ class PoolSelector {
   std::optional<HostId> observe_command(const Json& command, std::uint32_t partition, Time now);
   void record_sole_limiter();  // For process_reload.
   void erase_plan(HostId subscriber, Time command_cutoff = kNever);
-  void erase_former_subscribers(const detail::RangeTracker& ranges);
+  void erase_former_subscribers(Context& context) { former_plans_.start(context); }
 
  private:
   struct LimiterPlanKey {
@@ -83,6 +83,7 @@ class PoolSelector {
   Table<LimiterPlanKey, LimiterPlan> limiter_plans_;
   // One row: the name of the limiter that assigned the plans of version 0.2.0, if it was alone.
   Table<bool, PlanHash> sole_limiter_;
+  TableSweep<HostId, PlanHash> former_plans_;
 };
 
 }  // namespace chainkeeper::nat

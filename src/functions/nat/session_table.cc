@@ -28,7 +28,11 @@ SessionTable::SessionTable(TableSetup& setup, const NatConfig& config)
     : config_(config),
       owners_(setup, kOwnerTableName, {.is_durable = true}),
       vacancies_(setup, kVacancyTableName, {.expiry = Expiry::kDeferred, .is_durable = true}),
-      histories_(setup, kHistoryTableName, {.expiry = Expiry::kDeferred, .is_durable = true}) {
+      histories_(setup, kHistoryTableName, {.expiry = Expiry::kDeferred, .is_durable = true}),
+      former_owners_(
+          setup, "session_sweep", owners_,
+          detail::make_former_subscriber_visitor(
+              config.plan, [this](HostId host, Context&) { owners_.find(host).erase(); })) {
   owners_.set_describer(
       [this](HostId subscriber, const SessionOwner& row, Time, Json& key, Json& value) {
         key = format_subscriber(config_.plan, subscriber);
@@ -109,10 +113,6 @@ void SessionTable::release_address(HostId subscriber, Context& context) {
     row.stop_sessions(context.get_time());
     write_row(subscriber, row, context);
   }
-}
-
-void SessionTable::erase_former_subscribers(const detail::RangeTracker& ranges) {
-  for (const HostId host : ranges.list_former_subscribers(owners_)) owners_.find(host).erase();
 }
 
 void SessionTable::add_identity(HostId subscriber, Json& fields) const {

@@ -35,7 +35,7 @@ class SessionTable {
   void release_address(HostId subscriber, Context& context);
 
   // Writes no record, since that would name the larger subscriber.
-  void erase_former_subscribers(const detail::RangeTracker& ranges);
+  void erase_former_subscribers(Context& context) { former_owners_.start(context); }
 
   std::size_t get_active_count() const { return owners_.get_row_count(); }
   std::size_t get_session_count() const { return get_active_count() + vacancies_.get_row_count(); }
@@ -59,6 +59,7 @@ class SessionTable {
   OwnerTable vacancies_;  // Addresses without an owner, which still recognize late requests.
   // A row outlasts the address's vacancy, since a listener can be cut off for longer.
   Table<HostId, RequestHistory> histories_;
+  TableSweep<HostId, SessionOwner> former_owners_;
   std::optional<SessionOwner> admitted_row_;  // Empty between two records.
 };
 

@@ -35,6 +35,10 @@ SubscriberTable::SubscriberTable(TableSetup& setup, const NatConfig& config,
       leases_(setup, std::bind_front(&SubscriberTable::recover_block, this)),
       confirmations_(setup, kConfirmationTableName, kConfirmationOptions),
       block_drains_(setup, "block_drains", {.expiry = Expiry::kDeferred}),
+      drain_sweep_(setup, "block_drain_sweep", blocks_,
+                   [this](const PortBlock& block, Time reload_time, Context&) {
+                     update_block_drain(block, *blocks_.peek(block), reload_time);
+                   }),
       mapping_rates_(setup) {
   confirmations_.set_expiry_handler(std::bind_front(&SubscriberTable::confirm_block, this));
   blocks_.set_group_function([](const PortBlock& block) { return block.address; });
@@ -188,18 +192,15 @@ void SubscriberTable::update_block_drains(std::uint32_t subscriber_address, Time
     update_block_drain(block, *blocks_.peek(block), now);
 }
 
-void SubscriberTable::update_block_drains(Time now) {
-  if (config_.pools.size() == 1 && block_drains_.get_row_count() == 0) return;
-  std::vector<std::pair<PortBlock, BlockOwner>> blocks;
-  blocks_.scan_slots(0, UINT32_MAX, [&](const PortBlock& block, const BlockOwner& owner, Time) {
-    blocks.emplace_back(block, owner);
-  });
-  for (const auto& [block, owner] : blocks) update_block_drain(block, owner, now);
+void SubscriberTable::update_block_drains(Context& context) {
+  if (config_.pools.size() > 1 || block_drains_.get_row_count() != 0) drain_sweep_.start(context);
 }
 
 void SubscriberTable::set_drain_handler(std::function<void(PortBlock, Context&)> end_flows) {
   block_drains_.set_expiry_handler(
-      [end_flows = std::move(end_flows)](const auto& row, Context& context) {
+      [this, end_flows = std::move(end_flows)](const auto& row, Context& context) {
+        // The sweep may yet cancel or extend this drain.
+        if (drain_sweep_.is_running()) return row.set_deadline(context.get_time() + Duration{1});
         end_flows(row.get_key(), context);
       });
 }

@@ -10,6 +10,7 @@
 #include "alias_table.h"
 #include "chainkeeper/context.h"
 #include "chainkeeper/subscriber_scan.h"
+#include "chainkeeper/table_sweep.h"
 #include "index_allocator.h"
 #include "lease_table.h"
 #include "mapping_rate_limiter.h"
@@ -47,7 +48,7 @@ class SubscriberTable {
   // Starts or cancels the drains of the active blocks after a possible change of the pool, for one
   // subscriber or for all. A drain keeps its start, and takes the current `drain_timeout`.
   void update_block_drains(std::uint32_t subscriber_address, Time now);
-  void update_block_drains(Time now);
+  void update_block_drains(Context& context);
   // `end_flows` must end all flows of the block, whose `drain_timeout` has passed.
   void set_drain_handler(std::function<void(PortBlock, Context&)> end_flows);
 
@@ -138,6 +139,7 @@ class SubscriberTable {
   ConfirmationTable confirmations_;  // A timer for each active block, with a live clock.
   // For each active block outside its subscriber's pool: the time of that change of the pool.
   Table<PortBlock, Time> block_drains_;
+  TableSweep<PortBlock, BlockOwner> drain_sweep_;  // Updates them after a reload.
   MappingRateLimiter mapping_rates_;
 };
 

@@ -287,14 +287,17 @@ std::optional<std::uint32_t> Translator::scan_subscribers(
   return std::nullopt;
 }
 
+void Translator::erase_former_subscribers(Context& context) {
+  if (!ranges_.record_ranges()) return;
+  sessions_.erase_former_subscribers(context);
+  selector_.erase_former_subscribers(context);
+}
+
 void Translator::process_reload(Context& context) {
-  if (ranges_.record_ranges()) {
-    sessions_.erase_former_subscribers(ranges_);
-    selector_.erase_former_subscribers(ranges_);
-  }
+  erase_former_subscribers(context);
   selector_.record_sole_limiter();
   drain_timers_.process_reload(context.get_time());
-  subscribers_.update_block_drains(context.get_time());
+  subscribers_.update_block_drains(context);
   timeouts_.record_timeouts();
   quarantine_.process_reload(context);
   pool_.recount_usage(context);
@@ -305,7 +308,9 @@ void Translator::process_reload(Context& context) {
 void Translator::process_recovery(RecoveryScope scope, Context& context) {
   pool_.recount_usage(context);
   quarantine_.process_recovery(context);
-  if (scope == RecoveryScope::kDurableTables) subscribers_.recover_blocks(context);
+  if (scope != RecoveryScope::kDurableTables) return;
+  erase_former_subscribers(context);
+  subscribers_.recover_blocks(context);
 }
 
 void Translator::process_release(const IpAddress& subscriber, Context& context) {

@@ -60,6 +60,7 @@ class Translator final : public Function {
   Translation find_translation(const Packet& packet, Context& context);
   void apply_plan_change(HostId subscriber, Context& context);
   void update_block_drains(HostId subscriber, Time now);
+  void erase_former_subscribers(Context& context);
   void release_translations(std::uint32_t address, Context& context);
 
   const NatConfig& config_;

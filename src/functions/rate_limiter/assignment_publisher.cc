@@ -6,7 +6,15 @@ namespace chainkeeper::rate_limiter {
 
 AssignmentPublisher::AssignmentPublisher(TableSetup& setup, const Settings& settings)
     : pending_plans_(setup, kTableName,
-                     {.max_row_count = settings.max_bucket_count, .is_durable = true}),
+                     {.max_row_count = settings.max_bucket_count,
+                      .expiry = Expiry::kDeferred,
+                      .is_durable = true}),
+      recovery_sweep_(setup, "pending_plan_sweep", pending_plans_,
+                      [this](HostId subscriber, Time, Context& context) {
+                        const auto row = pending_plans_.find(subscriber);
+                        context.post(PublishAssignment{subscriber, *row});
+                        row.erase();
+                      }),
       has_previous_state_version_(setup.has_previous_state_version()) {
   pending_plans_.set_expiry_handler([](const auto& row, Context& context) {
     context.post(PublishAssignment{row.get_key(), *row});
@@ -27,12 +35,6 @@ void AssignmentPublisher::publish_plan(HostId subscriber, PlanTag plan, Context&
 }
 
 // The shard may have lost its provisional rows too.
-void AssignmentPublisher::process_recovery(Context& context) {
-  pending_plans_.visit_rows_if([](PlanTag) { return true; },
-                               [&](const auto& row) {
-                                 context.post(PublishAssignment{row.get_key(), *row});
-                                 row.erase();
-                               });
-}
+void AssignmentPublisher::process_recovery(Context& context) { recovery_sweep_.start(context); }
 
 }  // namespace chainkeeper::rate_limiter

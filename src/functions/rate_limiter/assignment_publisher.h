@@ -4,7 +4,7 @@
 #include <string_view>
 
 #include "chainkeeper/context.h"
-#include "chainkeeper/table.h"
+#include "chainkeeper/table_sweep.h"
 #include "settings.h"
 
 namespace chainkeeper::rate_limiter {
@@ -28,6 +28,7 @@ class AssignmentPublisher {
 
  private:
   Table<HostId, PlanTag> pending_plans_;
+  TableSweep<HostId, PlanTag> recovery_sweep_;
   bool has_previous_state_version_;
 };
 

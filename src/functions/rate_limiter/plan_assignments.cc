@@ -18,7 +18,12 @@ PlanAssignments::PlanAssignments(TableSetup& setup, const Settings& settings,
       plans_(setup, kTableName, {.max_row_count = settings.max_bucket_count, .is_durable = true}),
       command_times_(setup, kCommandTableName, {.is_durable = true}),
       ranges_(setup, settings.address_plan),
-      publisher_(setup, settings) {
+      publisher_(setup, settings),
+      former_plans_(setup, "assigned_plan_sweep", plans_,
+                    detail::make_former_subscriber_visitor(settings.address_plan,
+                                                           [this](HostId host, Context& context) {
+                                                             erase_assignment(host, context);
+                                                           })) {
   plans_.set_describer([this](HostId subscriber, PlanTag plan, Time, Json& key, Json& value) {
     key = format_subscriber(settings_.address_plan, subscriber);
     value = {{"plan", settings_.get_plan(subscriber, plan).name}};
@@ -83,8 +88,12 @@ void PlanAssignments::publish_change(HostId subscriber, PlanTag plan, Context& c
 }
 
 void PlanAssignments::erase_former_subscribers(Context& context) {
-  if (!ranges_.record_ranges()) return;
-  for (const HostId host : ranges_.list_former_subscribers(plans_)) erase_assignment(host, context);
+  if (ranges_.record_ranges()) former_plans_.start(context);
+}
+
+void PlanAssignments::process_recovery(Context& context) {
+  erase_former_subscribers(context);
+  publisher_.process_recovery(context);
 }
 
 }  // namespace chainkeeper::rate_limiter

@@ -39,7 +39,7 @@ class PlanAssignments {
   void erase_assignment(HostId subscriber, Context& context);
   // For process_reload.
   void erase_former_subscribers(Context& context);
-  void process_recovery(Context& context) { publisher_.process_recovery(context); }
+  void process_recovery(Context& context);
 
  private:
   void publish_change(HostId subscriber, PlanTag plan, Context& context);
@@ -50,6 +50,7 @@ class PlanAssignments {
   Table<HostId, Time> command_times_;  // For each row of plans_ that a command has set.
   detail::RangeTracker ranges_;
   AssignmentPublisher publisher_;
+  TableSweep<HostId, PlanTag> former_plans_;
 };
 
 }  // namespace chainkeeper::rate_limiter

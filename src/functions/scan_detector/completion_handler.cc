@@ -11,7 +11,10 @@ CompletionHandler::CompletionHandler(TableSetup& setup, const Settings& settings
     : settings_(settings),
       block_filter_(block_filter),
       subscribers_(setup, settings.plan),
-      network_outages_(setup, "known_outages", {.phase = Phase::kComplete}) {}
+      network_outages_(setup, "known_outages", {.phase = Phase::kComplete}),
+      export_sweep_(subscribers_.make_block_sweep(
+          setup,
+          [this](HostId source, Time, Context& context) { export_block(source, context); })) {}
 
 template <typename Operation>
 std::optional<typename Operation::Result> CompletionHandler::resolve_result(
@@ -90,7 +93,7 @@ void CompletionHandler::complete_operation(const OperationResult& result, Contex
     emit_command_result(settings_.plan, result.get_operation<SetBlock>(),
                         resolve_result<SetBlock>(result, now).value_or(false), context);
   } else if (result.is<ExportBlocks>()) {
-    export_blocks(context);
+    export_sweep_.start(context);
   } else if (result.is<RestoreBlocks>()) {
     subscribers_.restore_manual_blocks(now);
   } else if (const auto block = result.get_result<TakeBlock>()) {
@@ -115,12 +118,10 @@ void CompletionHandler::complete_release(HostId subscriber,
   block_filter_.forget_subscriber(subscriber);
 }
 
-void CompletionHandler::export_blocks(Context& context) {
-  subscribers_.visit_blocked_sources([&](HostId source) {
-    if (find_subscriber_partition(settings_.plan, source)) return;
-    if (const auto block = subscribers_.execute(TakeBlock{{source}}, context.get_time()))
-      context.post(*block);
-  });
+void CompletionHandler::export_block(HostId source, Context& context) {
+  if (find_subscriber_partition(settings_.plan, source)) return;
+  if (const auto block = subscribers_.execute(TakeBlock{{source}}, context.get_time()))
+    context.post(*block);
 }
 
 Outage CompletionHandler::get_network_outage(bool is_ipv4) const {

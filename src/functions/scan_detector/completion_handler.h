@@ -36,13 +36,14 @@ class CompletionHandler {
   template <typename Operation>
   void emit_detection(const OperationResult& result, Context& context);
 
-  void export_blocks(Context& context);
+  void export_block(HostId source, Context& context);
   Outage get_network_outage(bool is_ipv4) const;
 
   const Settings& settings_;
   BlockFilter& block_filter_;
   SourceTracker subscribers_;
   Table<bool, ByIpVersion<Outage>> network_outages_;  // One row: the last result of ReportOutcomes.
+  SourceTracker::BlockSweep export_sweep_;
 };
 
 }  // namespace chainkeeper::scan_detector

@@ -12,8 +12,9 @@ ReloadTracker::ReloadTracker(TableSetup& setup, const Settings& settings, std::u
       start_time_(setup, kStartTableName),
       plan_(setup, "plan_summary", {.is_durable = true}),
       prefix_change_(setup, kPrefixChangeTableName, {.is_durable = true}),
-      fetched_subscribers_(setup, "fetched_subscribers",
-                           {.max_row_count = settings.max_source_count}) {}
+      fetched_subscribers_(
+          setup, "fetched_subscribers",
+          {.max_row_count = settings.max_source_count, .expiry = Expiry::kDeferred}) {}
 
 void ReloadTracker::record_partition_start() {
   start_time_.find_or_insert({});
@@ -35,10 +36,9 @@ void ReloadTracker::record_recovery(RecoveryScope scope, Context& context) {
 void ReloadTracker::record_reload(Context& context) {
   record_window(context);
   if (!record_plan()) return;
-  prefix_change_.find_or_insert({}).set_deadline(context.get_time() +
-                                                 plan_.peek({})->max_block_duration);
-  fetched_subscribers_.visit_rows_if([](bool) { return true; },
-                                     [](const auto& row) { row.erase(); });
+  const auto change = prefix_change_.find_or_insert({}, context.get_time());
+  change.set_deadline(std::max(context.get_time() + plan_.peek({})->max_block_duration,
+                               change.get_deadline() + Duration{1}));
   context.defer_operation(ExportBlocks{});
   if (partition_ == 0 && settings_.is_version_4) end_former_blocks(context);
 }
@@ -60,11 +60,13 @@ bool ReloadTracker::may_be_older_flow(const FlowKey& flow, Time attempt_time) co
 }
 
 void ReloadTracker::fetch_block(HostId subscriber, Context& context) {
-  if (prefix_change_.get_row_count() == 0 || fetched_subscribers_.peek(subscriber) != nullptr ||
-      !find_subscriber_partition(settings_.plan, subscriber)) {
+  if (prefix_change_.get_row_count() == 0 || !find_subscriber_partition(settings_.plan, subscriber))
     return;
+  const Time end_time = prefix_change_.find({}).get_deadline();
+  if (const auto fetched = fetched_subscribers_.find_or_insert(subscriber)) {
+    if (fetched.get_deadline() == end_time) return;
+    fetched.set_deadline(end_time);
   }
-  fetched_subscribers_.insert(subscriber, prefix_change_.find({}).get_deadline());
   context.call(TakeBlock{{subscriber}});
 }
 

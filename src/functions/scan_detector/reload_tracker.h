@@ -69,7 +69,8 @@ class ReloadTracker {
   StartTable start_time_;
   Table<bool, PlanSummary> plan_;  // One row.
   PrefixChangeTable prefix_change_;
-  Table<HostId, bool> fetched_subscribers_;  // Since that change.
+  // A row counts only if it has the deadline of that row, which each change increases.
+  Table<HostId, bool> fetched_subscribers_;
 };
 
 }  // namespace chainkeeper::scan_detector

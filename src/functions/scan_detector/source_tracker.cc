@@ -39,6 +39,7 @@ SourceTracker::SourceTracker(TableSetup& setup, const AddressPlan& plan)
   sources_.set_expiry_handler([](SourceRow source, Context&) {
     if (source->count_pending_attempts() > 0) source.set_deadline(kNever);
   });
+  blocks_.set_group_function([](HostId host) { return host; });
   set_describers(plan);
 }
 
@@ -242,11 +243,10 @@ std::optional<ImportBlock> SourceTracker::execute(const TakeBlock& operation, Ti
 }
 
 std::optional<bool> SourceTracker::execute(const EndFormerBlocks& operation, Time now) {
-  visit_blocked_sources([&](HostId host) {
-    if (operation.hosts.contains(host) &&
-        (static_cast<std::uint64_t>(host) & (operation.hosts_per_subscriber - 1)) != 0) {
+  blocks_.visit_groups(operation.hosts.first, operation.hosts.last, [&](const auto& block) {
+    const HostId host = block.get_key();
+    if ((static_cast<std::uint64_t>(host) & (operation.hosts_per_subscriber - 1)) != 0)
       lift_block(host, now);
-    }
   });
   return std::nullopt;
 }

@@ -9,7 +9,7 @@
 
 #include "attempt_set.h"
 #include "chainkeeper/subscriber_scan.h"
-#include "chainkeeper/table.h"
+#include "chainkeeper/table_sweep.h"
 #include "evidence.h"
 #include "operations.h"
 #include "source_rows.h"
@@ -20,6 +20,8 @@ namespace chainkeeper::scan_detector {
 // constant number of rows.
 class SourceTracker {
  public:
+  using BlockSweep = TableSweep<HostId, Block>;
+
   // `plan` names the sources in listings.
   explicit SourceTracker(TableSetup& setup, const AddressPlan& plan = {});
 
@@ -40,11 +42,9 @@ class SourceTracker {
   std::optional<bool> execute(const EndFormerBlocks& operation, Time now);
   std::optional<ImportBlock> execute(const TakeBlock& operation, Time now);
 
-  // Calls `void(HostId)`, which may lift the block.
-  template <typename Visitor>
-  void visit_blocked_sources(Visitor visit) {
-    blocks_.visit_rows_if([](const Block&) { return true; },
-                          [&](const auto& block) { visit(block.get_key()); });
+  // Declares a sweep of the blocked sources.
+  BlockSweep make_block_sweep(TableSetup& setup, BlockSweep::Visitor visit) {
+    return {setup, "block_sweep", blocks_, std::move(visit), Phase::kComplete};
   }
 
   std::optional<ImportBlock> find_manual_block(HostId host) const;

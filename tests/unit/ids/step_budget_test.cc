@@ -35,6 +35,19 @@ bool has_reported_limit(Detector& detector) {
   });
 }
 
+// The rules on the payload select their candidates again for each question.
+TEST(IdsStepBudgetTest, EachDnsQuestionPaysForTheScanOfItsMessage) {
+  Detector detector(
+      make_rule("dns", R"(dns.query; content:"a"; pkt_data; content:"evil signature";)"));
+  detector.use_live_clock();
+  const std::string query = std::string("id\1\0\0\x64\0\0\0\0\0\0", 12) +
+                            repeat_bytes(std::string("\1b\0\0\1\0\1", 7), 100);
+  const auto measure_cost = [&](const std::string& message) {
+    return detector.send_udp(message, kClient, {kServer.address, 53}).reported_cost;
+  };
+  EXPECT_GE(measure_cost(query + std::string(60'000, 'x')), 10 * measure_cost(query));
+}
+
 TEST(IdsStepBudgetTest, OnePacketCannotSpendItsSubscribersBurst) {
   const std::string long_head = repeat_bytes("name:\n", 10'000) + "\r\n";
   const std::vector<std::pair<Direction, std::string>> streams{

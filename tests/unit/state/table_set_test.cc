@@ -7,6 +7,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "chainkeeper/progress.h"
+
 #include "base/monotonic_time.h"
 #include "chainkeeper/flow_key_table.h"
 #include "state/replicated_tables.h"
@@ -397,12 +399,12 @@ TEST(GroupRangeTest, DeferredTimersStopOnceTheyHaveVisitedTheirRows) {
       tables.table.insert({group, index}, index == 0 ? deadline : kNever);
   }
   for (int expected_count = 3; expected_count <= 9; expected_count += 3) {
-    tables.set.expire_deferred_rows(Phase::kProcess, deadline, {.visited_row_count = 150},
-                                    [&](std::size_t, detail::RawRow raw) {
-                                      tables.table.visit_group(
-                                          Table<Key, Value>::Row(raw).get_key()[0],
-                                          [](const auto& row) { row.erase(); });
-                                    });
+    tables.set.expire_deferred_rows(
+        Phase::kProcess, deadline, {.work_count = 150 * kWorkPerVisitedRow},
+        [&](std::size_t, detail::RawRow raw) {
+          tables.table.visit_group(Table<Key, Value>::Row(raw).get_key()[0],
+                                   [](const auto& row) { row.erase(); });
+        });
     EXPECT_EQ(tables.table.get_row_count(), 50U * (100 - expected_count));
   }
 }

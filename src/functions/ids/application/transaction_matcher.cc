@@ -9,6 +9,7 @@ namespace chainkeeper::ids {
 namespace {
 
 constexpr std::int64_t kStepsPerTransactionMatch = 100;  // To describe, order and report it.
+constexpr std::size_t kPrefilteredBytesPerStep = 16;
 
 }  // namespace
 
@@ -33,6 +34,8 @@ void TransactionMatcher::select_candidates(Transaction& transaction, Progress fi
   candidates_ = rules.unfiltered_rules;
   const Progress last_selected =
       has_application(kHttpVersions, transaction.get_application()) ? Progress::kEnd : last;
+  // A message's payload is scanned again for each of its questions or transfers.
+  std::size_t byte_count = 0;
   for (const auto& [buffer, buffer_rules] : rules.by_buffer) {
     if (get_progress(buffer) > last) break;
     const auto& [prefilter, has_progress] = buffer_rules;
@@ -43,9 +46,11 @@ void TransactionMatcher::select_candidates(Transaction& transaction, Progress fi
     }
     for (const std::string_view value : load_values(transaction, buffer)) {
       prefilter.select_rules(value, literal_hits_, candidates_);
+      byte_count += value.size();
     }
   }
-  matcher_.add_parser_steps(std::ssize(candidates_));
+  matcher_.add_parser_steps(std::ssize(candidates_) +
+                            static_cast<std::int64_t>(byte_count / kPrefilteredBytesPerStep));
   matcher_.filter_rules(candidates_);
 }
 
