@@ -68,7 +68,7 @@ Two ways to divide them were weighed and not built. Ticks that stop after a coun
 
 ### An attempt to remove the halt
 
-The halt is still open. Its cause is wider than one deadline: the leader stamps a batch before anyone knows the size of its result. Timers 1 ns apart, or three functions with 96 MiB each, reach the same limit.
+The halt is [now gone](batch-split.md). Its cause is wider than one deadline: the leader stamps a batch before anyone knows the size of its result. Timers 1 ns apart, or three functions with 96 MiB each, reach the same limit.
 
 | Option | Verdict |
 | --- | --- |
@@ -89,7 +89,7 @@ The guess that only the message's size stood in the way was wrong: the halt of o
 
 ### A design that cuts the batch again
 
-This was worked out against the code, and **not built**. It is no inherent limit. A halt gives no wrong answer, and an error in the first three rows below would.
+This was worked out against the code; [the built design](batch-split.md) differs from it. It is no inherent limit. A halt gives no wrong answer, and an error in the first three rows below would.
 
 A budget of callbacks, after which "no record was consumed", does not suffice. A deadline can lie between two records of a batch, and by then the earlier functions have sent the shards
 their operations for that whole batch and for later ones. One time per batch would cure the first half, but a replay has a time per packet.

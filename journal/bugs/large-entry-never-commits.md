@@ -7,7 +7,7 @@
   transfer as silence.
 - **Fix:** Neither timeout runs while the connection's probes wait behind data and `StreamMonitor` sees bytes arrive.
   Splitting the wave was rejected: results must not depend on where batches are cut. A result above 240 MiB therefore
-  still halts the partition.
+  still halted the partition, until batches could be [split](../batch-split.md).
 - **Test:** `LongDelayTest.EntryThatOutlastsTheElectionTimeoutCommitsInItsTerm`.
 - **Rerun:** Nine of ten runs pass; in the other, on a busy machine, the set-up failed before the fault.
 - **Cost:** A leader whose connections work but crawl keeps its group.

@@ -10,7 +10,7 @@
 - **What failed:** dd90917 took steps of 500 ms or more in partitions of 32 MiB. That bounded no batch, took 4 to 7 s after a stop of
   days, and [misled port look-ups](backdated-batches-hide-lost-time.md).
 - **Rejected:** If instances stopped after a number of timers, the checkpoint's time would pass events that are not yet in the log.
-- **Open:** Timers with one deadline share a batch (`TimerBatchKnownIssueTest`), since no stamp time separates them. So do those of up to
+- **Open:** Timers with one deadline share a batch, unless it is [split](../batch-split.md), since no stamp time separates them. So do those of up to
   500 ms in a running partition. A shard runs all overdue timers at once: they have no result, so they delay its node and halt nothing.
 - **Attempt for periodic timers:** A pacer that assumed each due timer to repeat every second passed their test. It cut the steps of a table
   without such timers from 32,768 rows to about 300, made 20,000 rows a backlog, and failed both tests of `ExpiryPacerTest`. The leader

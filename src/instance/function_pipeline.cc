@@ -235,7 +235,8 @@ void FunctionPipeline::send_request(OpenBatch& batch, FunctionBatch::Request& re
        .first_index = operations.first_index,
        .checkpoint = checkpoint_,
        .is_oldest = is_oldest,
-       .operations = operations.bytes.get_view()},
+       .operations = operations.bytes.get_view(),
+       .is_renumbered = AddedField<8, bool>(batch.is_renumbered)},
       context_.now);
 }
 

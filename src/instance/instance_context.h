@@ -43,6 +43,7 @@ struct OpenBatch {
   ConfigVersion config_version{};                           // At the start of the batch.
   bool enters_chain = false;                                // This segment is the first.
   ProtocolVersion protocol_version = kBaseProtocolVersion;  // As in LeaderHeader.
+  bool is_renumbered = false;                               // As in ShardRequest.
   SharedBytes input;
   ParsedBatch parsed;  // Shows the actions of each function that has completed it.
   std::vector<FunctionBatch> functions;  // By function of the segment.

@@ -194,6 +194,7 @@ void PartitionCache::report_gap() {
   if (!std::exchange(has_reported_gap_, true)) send_position(/*has_gap=*/true);
 }
 
+// Only a batch of protocol 7 can still have such results here.
 void PartitionCache::send_result(const BatchResult& result) {
   const std::size_t byte_count = count_result_bytes(result.results);
   if (byte_count <= kMaxBatchResultBytes) return context_.transport.send_message(leader_, result);

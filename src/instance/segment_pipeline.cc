@@ -3,6 +3,21 @@
 #include <algorithm>
 
 namespace chainkeeper {
+namespace {
+
+// Adds what a leader needs to split the batch.
+void report_large_result(const OpenBatch& batch, BatchResult& result) {
+  constexpr std::size_t kMinReportedTimerBytes = std::size_t{1} << 20U;
+  std::size_t timer_byte_count = 0;
+  for (const FunctionBatch& function : batch.functions)
+    timer_byte_count += function.output.timer_byte_count;
+  if (timer_byte_count >= kMinReportedTimerBytes) result.timer_byte_count.value = timer_byte_count;
+  if (count_result_bytes(result.results) <= kMaxBatchResultBytes) return;
+  for (const SharedBytes& bytes : std::exchange(result.results, {}))
+    result.omitted_byte_counts.value.push_back(bytes.size());
+}
+
+}  // namespace
 
 SegmentPipeline::SegmentPipeline(InstanceContext& context, const LoadState& load,
                                  ResultHandler handle_result)
@@ -64,6 +79,8 @@ void SegmentPipeline::process_batch(ProcessBatch& message) {
   const auto parse = needs_payload_ ? &ParsedBatch::parse_records : &ParsedBatch::parse_descriptors;
   (batch.parsed.*parse)(message.input.get_view(), message.first_sequence, message.end_time);
   for (const ByteView actions : message.earlier_actions) batch.parsed.apply_actions({actions, {}});
+  batch.parsed.set_timer_step(message.timer_step.value);
+  batch.is_renumbered = message.is_renumbered.value;
   batch.config_version = message.config_version;
   if (!has_configs(batch)) return;
 
@@ -152,6 +169,7 @@ void SegmentPipeline::advance() {
     for (FunctionBatch& function : batch.functions) {
       result.results.push_back(std::move(function.result));
     }
+    if (batch.protocol_version >= 8) report_large_result(batch, result);
     if (needs_payload_) {
       ByteWriter actions;
       batch.parsed.write_parser_actions(actions);

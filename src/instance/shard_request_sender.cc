@@ -34,7 +34,7 @@ void ShardRequestSender::send_request(const NodeId& leader_id, const ShardReques
   }
   MessageBuffer& message = leader.held_requests.emplace_back();
   message.write(ShardRequest::kType);
-  encode(message, request);
+  encode_whole(message, request);
 }
 
 void ShardRequestSender::handle_reply(const NodeId& from, MonotonicTime now) {

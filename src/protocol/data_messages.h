@@ -13,6 +13,7 @@
 #include "protocol/types.h"
 #include "runtime/action.h"
 #include "runtime/event.h"
+#include "runtime/timer_step.h"
 #include "state/table_set.h"
 
 namespace chainkeeper {
@@ -70,7 +71,8 @@ struct LoadState {
   std::vector<FunctionConfig> functions;  // Of the segment.
 };
 
-// Of all functions' results for one batch, which one log entry, and so one message, must hold.
+// Of all functions' results for one batch, which one log entry, and so one message, must hold. A
+// batch with more is split; see SplitEntry.
 inline constexpr std::size_t kMaxBatchResultBytes = kMaxMessageBytes - (std::size_t{16} << 20U);
 
 inline std::size_t count_result_bytes(const std::vector<SharedBytes>& results) {
@@ -115,6 +117,8 @@ struct ProcessBatch {
   ConfigVersion config_version{};  // At the start of the batch.
   SharedBytes input;  // Records for a segment that needs payload; otherwise descriptors.
   std::vector<ByteView> earlier_actions;  // Of each earlier function.
+  AddedField<8, bool> is_renumbered;      // As in ShardRequest.
+  AddedField<8, std::optional<TimerStep>> timer_step;
 #ifdef CHAINKEEPER_NEXT_RELEASE
   AddedField<9, std::uint64_t> input_byte_count;
 #endif
@@ -132,6 +136,10 @@ struct BatchResult {
   // As BatchStep::kProcess and BatchStep::kShards. Only these differ between instances.
   Duration process_time{};
   Duration shard_time{};
+  // The sizes of the results if together they exceed kMaxBatchResultBytes, and are left out.
+  AddedField<8, std::vector<std::uint64_t>> omitted_byte_counts;
+  // The sum of FunctionOutput::timer_byte_count, if that is large.
+  AddedField<8, std::uint64_t> timer_byte_count;
 };
 
 struct DetachInstance {
@@ -198,6 +206,9 @@ struct ShardRequest {
   BatchIndex checkpoint = 0;  // The shard may forget the results of batches up to here.
   bool is_oldest = false;     // Every earlier request is known to have been executed.
   ByteView operations;
+  // The batch was pending at a SplitEntry. Operations that the shard has executed with these
+  // indexes must be the same.
+  AddedField<8, bool> is_renumbered;
 };
 
 enum class ShardStatus : std::uint8_t {

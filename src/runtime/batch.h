@@ -3,12 +3,14 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "packet/parser.h"
 #include "runtime/action.h"
 #include "runtime/record.h"
+#include "runtime/timer_step.h"
 
 namespace chainkeeper {
 
@@ -58,6 +60,10 @@ class ParsedBatch {
   std::uint64_t get_next_sequence() const { return next_sequence_; }
   Time get_end_time() const { return end_time_; }
 
+  // It applies until the next call.
+  void set_timer_step(std::optional<TimerStep> step) { timer_step_ = step; }
+  const std::optional<TimerStep>& get_timer_step() const { return timer_step_; }
+
  private:
   void start_batch(std::uint64_t first_sequence, Time end_time);
   ParsedRecord& add_record();
@@ -75,6 +81,7 @@ class ParsedBatch {
   bool has_malformed_packets_ = false;
   std::uint64_t next_sequence_ = 0;
   Time end_time_;
+  std::optional<TimerStep> timer_step_;
 };
 
 }  // namespace chainkeeper

@@ -225,8 +225,7 @@ void FunctionExecutor::process_batch(const ParsedBatch& batch, FunctionOutput& o
     const std::size_t end_index = trains.empty() ? records.size() : trains.front();
     process_records(batch, std::exchange(index, end_index), end_index, context, output);
   }
-  run_timers(Phase::kProcess, *current_, records.size(), batch.get_next_sequence(),
-             batch.get_end_time(), context);
+  run_last_timers(Phase::kProcess, *current_, batch, context);
   context.report_discarded_events();
   finish_phase(Phase::kProcess, output);
   output.deferred_deadline = tables_.find_deferred_deadline(Phase::kProcess, batch.get_end_time());
@@ -320,6 +319,24 @@ void FunctionExecutor::run_timers(Phase phase, const BoundFunction& bound, std::
       },
       &bound.declarations);
   limiter.exclude_timers(earlier_byte_count);
+}
+
+void FunctionExecutor::run_last_timers(Phase phase, const BoundFunction& bound,
+                                       const ParsedBatch& batch, CallbackContext& context) {
+  const std::size_t record_index = batch.get_records().size();
+  const std::uint64_t sequence = batch.get_next_sequence();
+  const std::optional<TimerStep>& step = batch.get_timer_step();
+  if (!step) [[likely]]
+    return run_timers(phase, bound, record_index, sequence, batch.get_end_time(), context);
+  if (step->phase != phase) return;
+  context.begin_callback(record_index, sequence, batch.get_end_time(), nullptr);
+  tables_.expire_rows_while(
+      phase, batch.get_end_time(),
+      [&](std::size_t table_index, detail::RawRow row) {
+        run_expiry_handler(phase, bound, table_index, row, record_index, sequence, context);
+        return get_limiter(phase).count_bytes() <= step->byte_count;
+      },
+      &bound.declarations);
 }
 
 // The context must have the progress record and its time.
@@ -494,11 +511,14 @@ void FunctionExecutor::run_completions(const ParsedBatch& batch, std::span<const
       run_timers(Phase::kComplete, **bound, index, sequence, completion->time, context);
       complete_control(sequence, nullptr);
     }
+    if (is_end) {
+      run_last_timers(Phase::kComplete, **bound, batch, context);
+      return context.report_discarded_events();
+    }
     const Time time = get_time(index);
     if (tables_.has_due_rows(Phase::kComplete, time)) {
       run_timers(Phase::kComplete, **bound, index, sequence, time, context);
     }
-    if (is_end) return context.report_discarded_events();
     if (records[index].kind == RecordKind::kReload) ++bound;
     if (is_progress(records[index])) {
       context.apply_progress(read_progress(records[index], context.get_progress()));

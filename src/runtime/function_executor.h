@@ -65,6 +65,9 @@ class FunctionExecutor : private TableSetup {
   void prefetch_completion_rows(const ParsedBatch& batch, const FunctionOutput& output);
   void run_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                   std::uint64_t sequence, Time now, CallbackContext& context);
+  // Runs the timers that follow the last record.
+  void run_last_timers(Phase phase, const BoundFunction& bound, const ParsedBatch& batch,
+                       CallbackContext& context);
   void run_deferred_timers(Phase phase, const BoundFunction& bound, std::size_t record_index,
                            std::uint64_t sequence, CallbackContext& context);
   static void run_expiry_handler(Phase phase, const BoundFunction& bound, std::size_t table_index,

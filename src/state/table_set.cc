@@ -108,19 +108,14 @@ inline std::size_t TableSet::update_bounds(DeadlineBounds& bounds, Time now,
   return earliest_index;
 }
 
-void TableSet::expire_bounded_rows(Phase phase, DeadlineBounds& bounds, Time now,
-                                   ExpiryBudget budget, ExpiryHandler handler,
+void TableSet::expire_bounded_rows(DeadlineBounds& bounds, Time now, StoppingHandler handler,
                                    const TableDeclarations* declarations) {
   now = std::min(now, kNever - Duration{1});
-  const std::uint64_t& work_count = summaries_[to_index(phase)].charged_work_count;
-  const std::uint64_t start_work_count = work_count;
   for (bool has_budget = true; has_budget;) {
     const std::size_t index = update_bounds(bounds, now, declarations);
     if (bounds.earliest > now) return;
-    has_budget = entries_[index].table->expire_rows(bounds.earliest, [&](detail::RawRow row) {
-      handler(index, row);
-      return --budget.timer_count > 0 && work_count - start_work_count < budget.work_count;
-    });
+    has_budget = entries_[index].table->expire_rows(
+        bounds.earliest, [&](detail::RawRow row) { return handler(index, row); });
   }
 }
 

@@ -44,6 +44,7 @@ class TableSet {
   };
 
   using ExpiryHandler = absl::FunctionRef<void(std::size_t, detail::RawRow)>;
+  using StoppingHandler = absl::FunctionRef<bool(std::size_t, detail::RawRow)>;
 
   explicit TableSet(bool tracks_changes) : tracks_changes_(tracks_changes) {}
   TableSet(const TableSet&) = delete;
@@ -68,15 +69,31 @@ class TableSet {
   // `handler(table_index, row)` for each. `declarations` has the expiry prefetchers, if any.
   void expire_rows(Phase phase, Time now, ExpiryHandler handler,
                    const TableDeclarations* declarations = nullptr) {
-    expire_bounded_rows(phase, summaries_[to_index(phase)].exact, now, {}, handler, declarations);
+    const auto handle_row = [&](std::size_t table_index, detail::RawRow row) {
+      handler(table_index, row);
+      return true;
+    };
+    expire_rows_while(phase, now, handle_row, declarations);
+  }
+
+  // The same until `handler` returns false.
+  void expire_rows_while(Phase phase, Time now, StoppingHandler handler,
+                         const TableDeclarations* declarations = nullptr) {
+    expire_bounded_rows(summaries_[to_index(phase)].exact, now, handler, declarations);
   }
 
   // The same for the deferred tables, until `budget` is spent.
   void expire_deferred_rows(Phase phase, Time now, ExpiryBudget budget, ExpiryHandler handler,
                             const TableDeclarations* declarations = nullptr) {
-    DeadlineBounds& bounds = summaries_[to_index(phase)].deferred;
-    if (bounds.earliest <= now)
-      expire_bounded_rows(phase, bounds, now, budget, handler, declarations);
+    PhaseSummary& summary = summaries_[to_index(phase)];
+    if (summary.deferred.earliest > now) return;
+    const std::uint64_t start_work_count = summary.charged_work_count;
+    const auto handle_row = [&](std::size_t table_index, detail::RawRow row) {
+      handler(table_index, row);
+      return --budget.timer_count > 0 &&
+             summary.charged_work_count - start_work_count < budget.work_count;
+    };
+    expire_bounded_rows(summary.deferred, now, handle_row, declarations);
   }
 
   // Returns the first deadline of the deferred tables if it is at or before `now`, or else kNever.
@@ -113,8 +130,8 @@ class TableSet {
 
  private:
   void append_table(const TableShape& shape);
-  void expire_bounded_rows(Phase phase, DeadlineBounds& bounds, Time now, ExpiryBudget budget,
-                           ExpiryHandler handler, const TableDeclarations* declarations);
+  void expire_bounded_rows(DeadlineBounds& bounds, Time now, StoppingHandler handler,
+                           const TableDeclarations* declarations);
   std::size_t update_bounds(DeadlineBounds& bounds, Time now,
                             const TableDeclarations* declarations);
   Time find_next_deadline(std::size_t table_index, Time now, const TableDeclarations* declarations);

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "protocol/control_messages.h"
+#include "protocol/data_messages.h"
 #include "protocol/message_tunnels.h"
 #include "protocol/node_options.h"
 #include "protocol/peer_monitor.h"
@@ -38,6 +39,8 @@ struct StoreOptions {
   std::function<MonotonicTime()> read_monotonic_clock;  // Optional; see HostClocks.
   // Only on a host with one CPU, whose instance and kernel leave this node a part of its time.
   std::function<Duration()> read_host_idle_time;
+  // Tests lower it, so that ordinary batches are split.
+  std::uint64_t max_unsplit_result_byte_count = kMaxBatchResultBytes;
   disk::Disk* disk = nullptr;  // It must outlive the node. Without one, a power cut loses all.
 };
 

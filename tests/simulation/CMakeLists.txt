@@ -26,8 +26,11 @@ add_test(NAME simulation_spaced_seeds
   COMMAND chainkeeper_simulate --first-seed 425000000 --seed-count ${topology_seed_count} --jobs 2)
 add_test(NAME simulation_slow_disk_seeds
   COMMAND chainkeeper_simulate --first-seed 600000000 --seed-count ${topology_seed_count} --jobs 2)
+math(EXPR split_seed_count "${seed_count} / 10")
+add_test(NAME simulation_split_seeds
+  COMMAND chainkeeper_simulate --first-seed 424000000 --seed-count ${split_seed_count} --jobs 2)
 set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulation_power_cut_seeds
-  simulation_slow_disk_seeds simulation_spaced_seeds
+  simulation_slow_disk_seeds simulation_spaced_seeds simulation_split_seeds
   simulation_seeds simulation_topology_seeds simulation_combined_seeds
   PROPERTIES TIMEOUT 1800 PROCESSORS 4 COST 100 LABELS simulation)
 

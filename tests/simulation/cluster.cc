@@ -18,6 +18,20 @@ constexpr Duration kCollectorInterval = 10ms;
 constexpr Duration kStandInStartDelay = 50ms;
 constexpr Duration kCacheCheckInterval = 5ms;
 
+bool has_renumbered_batch(const Cluster& cluster) {
+  for (std::uint32_t partition = 0; partition < cluster.get_layout().partition_count; ++partition) {
+    const auto leader = cluster.find_leader(GroupId::for_partition(partition));
+    const PartitionLeader* active =
+        leader ? leader->process->get_node<StoreNode>().find_leader(partition) : nullptr;
+    if (active == nullptr) continue;
+    const PartitionState& state = active->get_state();
+    const BatchIndex batch = state.get_checkpoint().batch + 1;
+    if (batch <= state.get_stamped().batch && state.get_pending_batch(batch).is_renumbered.value)
+      return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Cluster::Cluster(Settings settings)
@@ -131,6 +145,8 @@ void Cluster::require_progress() {
 
 VerificationResult Cluster::finish() {
   require_progress();
+  // Nothing has waited for the stamped records of an edge that has restarted.
+  wait_until("the renumbered batches", [&] { return !has_renumbered_batch(*this); });
   for (const Process* store : stores_) {
     require(settings_.allows_divergence ||
                 store->get_node<StoreNode>().make_report().counters.divergence_count == 0,
@@ -250,6 +266,7 @@ Process& Cluster::start_store(std::size_t index) {
                 }
               },
           .max_retained_log_byte_count = settings_.max_retained_log_byte_count,
+          .max_unsplit_result_byte_count = settings_.max_unsplit_result_byte_count,
           .disk = settings_.has_disks ? &disks_.attach_process(index, process) : nullptr});
   if (settings_.has_disks) disks_.get_disk(index).max_latency = settings_.max_disk_latency;
   control_plane_.register_node<StoreNode>(process);

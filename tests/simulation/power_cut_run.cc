@@ -23,6 +23,7 @@ Settings draw_power_cut_settings(std::uint64_t seed, Random& random) {
   settings.mean_burst_interval = 20ms;
   settings.sends_commands = false;
   settings.has_disks = true;
+  draw_result_limit(settings);
   if (seed < kFirstSlowDiskSeed) return settings;
   settings.max_disk_latency = random.draw_element<Duration>({5ms, 20ms, 60ms});
   settings.mean_burst_interval = 8ms;

@@ -79,6 +79,7 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
   settings.shares_hosts = seed % 2 == 0;
   if (seed % (2 * kSpacedSeedOffset) >= kSpacedSeedOffset)
     settings.network.send_cost = segment_random.draw_between(10us, 100us);
+  draw_result_limit(settings);
   settings.has_disks = seed >= kFirstDiskSeed;
   settings.has_link_limits = seed >= kFirstLimitedLinkSeed;
   if (seed >= kFirstTopologySeed && seed < kFirstCombinedSeed)
@@ -87,6 +88,12 @@ Settings draw_settings(std::uint64_t seed, int time_scale, Random& random) {
 }
 
 }  // namespace
+
+void draw_result_limit(Settings& settings) {
+  if (!is_split_seed(settings.seed)) return;
+  settings.max_unsplit_result_byte_count =
+      settings.function_types.size() * Random(mix_hash(settings.seed, 2)).draw_between(700, 2500);
+}
 
 RunResult run_seed(std::uint64_t seed) {
   if (seed >= kFirstPowerCutSeed) return run_power_cut_seed(seed);
@@ -114,7 +121,7 @@ RunResult run_seed(std::uint64_t seed) {
       injector.inject_faults(300ms);
       cluster.require_progress();
     } else {
-      if (random.draw_chance(0.2) && combines_faults) {
+      if (random.draw_chance(0.2) && combines_faults && !is_split_seed(seed)) {
         cluster.heal();
         const PartialFault fault = draw_partial_fault(cluster, random);
         check_progress(cluster, fault, /*kills_controllers=*/random.draw_chance(0.3));

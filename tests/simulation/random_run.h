@@ -6,6 +6,8 @@
 
 #include "chainkeeper/time.h"
 
+#include "simulation/settings.h"
+
 namespace chainkeeper::simulation {
 
 // From this seed on, reloads also add and remove functions, and instances can have several builds.
@@ -24,6 +26,15 @@ inline constexpr std::uint64_t kFirstPowerCutSeed = 500'000'000;
 inline constexpr std::uint64_t kFirstSlowDiskSeed = 600'000'000;
 // In each of these ranges, sends are costly from this offset on, so that frames are spaced.
 inline constexpr std::uint64_t kSpacedSeedOffset = 25'000'000;
+// From this offset in each half of these ranges on, leaders split ordinary batches. That takes too
+// long for the time limits of a partial fault.
+inline constexpr std::uint64_t kSplitSeedOffset = 24'000'000;
+
+inline bool is_split_seed(std::uint64_t seed) {
+  return seed % kSpacedSeedOffset >= kSplitSeedOffset;
+}
+// Lowers the limit of a batch's results for such a seed. It changes no other draw.
+void draw_result_limit(Settings& settings);
 
 struct RunResult {
   std::optional<std::string> violation;

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "config/chain_config.h"
+#include "protocol/data_messages.h"
 #include "protocol/edge_frames.h"
 #include "protocol/edge_status.h"
 #include "protocol/types.h"
@@ -40,6 +41,7 @@ struct Settings {
   ClockMode clock_mode = ClockMode::kLive;
   std::uint64_t window_byte_count = 1 << 20;
   std::uint64_t max_retained_log_byte_count = 256 << 20;  // Of each store node.
+  std::uint64_t max_unsplit_result_byte_count = kMaxBatchResultBytes;
   Timeouts timeouts;
   NetworkConditions network;
   Duration wall_clock_skew{};  // Between each store node and the next.

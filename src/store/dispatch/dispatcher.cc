@@ -1,16 +1,21 @@
 #include "store/dispatch/dispatcher.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include <spdlog/spdlog.h>
 
 #include "runtime/outcome.h"
+#include "store/dispatch/batch_splitter.h"
 
 namespace chainkeeper {
 namespace {
 
 // Bounds the work of one loop iteration when a backlog is released.
 constexpr std::size_t kMaxBatchesPerPoll = 32;
+// The results of all pieces of a batch together could overflow the queues of the connections.
+constexpr BatchIndex kMaxUncommittedPieceCount = 4;
+constexpr std::size_t kMaxSampledDeadlineCount = 32;
 
 }  // namespace
 
@@ -38,20 +43,59 @@ void Dispatcher::handle_result(const NodeId& from, BatchResult& result) {
       result.batch > get_input_batch(segment_index)) {
     return;
   }
+  if (!check_result_size(segment_index, result)) [[unlikely]]
+    return;
   validate_result(context_.state.get_chain().segments[segment_index], result);
+  get_in_flight_batch(result.batch).timer_byte_count += result.timer_byte_count.value;
   CommitEntry& commit = get_in_flight_batch(result.batch).commit;
-  const std::size_t byte_count =
-      count_result_bytes(commit.results) + count_result_bytes(result.results);
-  if (byte_count > kMaxBatchResultBytes) [[unlikely]] {
-    return halt_partition(fmt::format("the results of batch {} have {} bytes, the limit is {}",
-                                      result.batch, byte_count, kMaxBatchResultBytes));
-  }
   std::ranges::move(result.results, std::back_inserter(commit.results));
   if (!needs_descriptors_) commit.parser_actions = std::move(result.parser_actions);
   router->accept_result();
   context_.timer.end_step(result.batch, BatchStep::kDispatch);
   context_.timer.add_instance_delay(result.batch, BatchStep::kProcess, result.process_time);
   context_.timer.add_instance_delay(result.batch, BatchStep::kShards, result.shard_time);
+}
+
+bool Dispatcher::check_result_size(std::size_t segment_index, const BatchResult& result) {
+  const InFlightBatch& in_flight = get_in_flight_batch(result.batch);
+  const std::vector<std::uint64_t>& omitted_counts = result.omitted_byte_counts.value;
+  const std::uint64_t byte_count = count_result_bytes(in_flight.commit.results) +
+                                   count_result_bytes(result.results) +
+                                   std::reduce(omitted_counts.begin(), omitted_counts.end());
+  const std::uint64_t max_byte_count = context_.store.options.max_unsplit_result_byte_count;
+  if (byte_count <= max_byte_count) [[likely]]
+    return true;
+  if (split_ && split_->batch <= result.batch) return false;
+  const StampedBatch& batch = context_.state.get_pending_batch(result.batch);
+  std::vector<BatchPiece> pieces =
+      split_batch(batch,
+                  {static_cast<std::uint8_t>(segment_index + 1),
+                   std::max(byte_count, in_flight.timer_byte_count + result.timer_byte_count.value),
+                   max_byte_count},
+                  context_.state.sample_exact_timers(batch.start.time)
+                      .list_deadlines(batch.stamp.end_time, kMaxSampledDeadlineCount));
+  if (!pieces.empty()) {
+    split_ = {result.batch, std::move(pieces)};
+    return false;
+  }
+  if (byte_count <= kMaxBatchResultBytes) return true;
+  const Chain& chain = context_.state.get_chain();
+  const std::size_t largest_index =
+      chain.segments[segment_index].first_function +
+      (std::ranges::max_element(omitted_counts) - omitted_counts.begin());
+  halt_partition(fmt::format("{} has a result of {} bytes for batch {}, the limit is {}",
+                             omitted_counts.empty() || largest_index >= chain.functions.size()
+                                 ? "the chain"
+                                 : "function " + chain.functions[largest_index].name,
+                             byte_count, result.batch, kMaxBatchResultBytes));
+  return false;
+}
+
+const SplitEntry* Dispatcher::find_due_split() const {
+  return split_ && split_->batch == context_.state.get_checkpoint().batch + 1 &&
+                 !context_.is_changing_build()
+             ? &*split_
+             : nullptr;
 }
 
 void Dispatcher::validate_result(const SegmentConfig& segment, const BatchResult& result) const {
@@ -150,6 +194,14 @@ Dispatcher::InFlightBatch& Dispatcher::get_in_flight_batch(BatchIndex batch) {
   return in_flight;
 }
 
+// A step is an empty batch for the segments that it does not divide.
+void Dispatcher::describe_piece(const StampedBatch& batch, std::size_t segment_index) {
+  const PieceRole role = batch.piece.value.value_or(PieceRole{});
+  message_.is_renumbered = batch.is_renumbered;
+  message_.timer_step.value = segment_index < role.stepped_segment_count ? role.step : std::nullopt;
+  if (message_.timer_step.value) message_.end_time += Duration{1};
+}
+
 bool Dispatcher::dispatch_batches(std::size_t segment_index) {
   SegmentRouter& router = routers_[segment_index];
   const SegmentConfig& segment = context_.state.get_chain().segments[segment_index];
@@ -158,10 +210,15 @@ bool Dispatcher::dispatch_batches(std::size_t segment_index) {
     const std::optional<BatchIndex> batch = router.get_next_batch();
     if (!batch || *batch > input_batch) return false;
     const StampedBatch& stamped = context_.state.get_pending_batch(*batch);
+    if (stamped.piece.value &&
+        *batch > context_.state.get_checkpoint().batch + kMaxUncommittedPieceCount) {
+      return false;
+    }
     const InFlightBatch& in_flight = get_in_flight_batch(*batch);
     message_.batch = *batch;
     message_.first_sequence = stamped.start.next_sequence;
     message_.end_time = stamped.stamp.end_time;
+    describe_piece(stamped, segment_index);
     message_.config_version = stamped.start.config_version;
     message_.input = context_.state.get_chain().needs_payload(segment) ? stamped.stamp.records
                                                                        : in_flight.descriptors;

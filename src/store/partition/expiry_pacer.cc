@@ -23,6 +23,18 @@ void ExpiryPacer::sample_rows(const RowStore& rows) {
   }
 }
 
+std::vector<Time> ExpiryPacer::list_deadlines(Time end_time, std::size_t max_count) const {
+  std::vector<Time> all;
+  for (const Sample& sample : samples_) {
+    if (sample.deadline <= end_time) all.push_back(sample.deadline);
+  }
+  std::ranges::sort(all);
+  std::vector<Time> deadlines;
+  for (std::size_t index = 0; index < all.size(); index += all.size() / max_count + 1)
+    deadlines.push_back(all[index]);
+  return deadlines;
+}
+
 Time ExpiryPacer::find_step_end() {
   std::ranges::make_heap(samples_, std::greater(), &Sample::deadline);
   Time time;

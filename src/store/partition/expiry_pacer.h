@@ -25,6 +25,9 @@ class ExpiryPacer {
   // No stamp time separates the timers of one deadline. Call it once.
   Time find_step_end();
 
+  // Returns up to `max_count` ascending deadlines, with about equally many timers between them.
+  std::vector<Time> list_deadlines(Time end_time, std::size_t max_count) const;
+
  private:
   struct Sample {
     Time deadline;

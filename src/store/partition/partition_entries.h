@@ -12,6 +12,7 @@
 #include "protocol/edge_status.h"
 #include "protocol/event_messages.h"
 #include "runtime/event.h"
+#include "runtime/timer_step.h"
 
 namespace chainkeeper {
 
@@ -144,10 +145,34 @@ struct GatewayEntry {
   Time loss_time;  // Later progress records must report at least this one.
 };
 
+// What distinguishes a piece of a split batch from an ordinary batch.
+struct PieceRole {
+  // If above 0, the piece is a step of the exact timers that are due 1 ns after its start, or the
+  // tick that follows these steps. They divide the timers of this many segments, which have already
+  // run them all in one batch. The verifier could not reproduce a first execution in steps.
+  std::uint8_t stepped_segment_count = 0;
+  std::optional<TimerStep> step;  // The time does not advance with it.
+
+  bool operator==(const PieceRole&) const = default;
+};
+
+struct BatchPiece {
+  StampEntry stamp;  // Without its `records`, which are the next ones of the batch.
+  PieceRole role;
+};
+
+// Replaces the batch after the checkpoint, whose result is too large, by consecutive batches with
+// the same stamps. It renumbers the later ones, and starts the next recovery epoch. Protocol 8 has
+// added it.
+struct SplitEntry {
+  BatchIndex batch = 0;
+  std::vector<BatchPiece> pieces;
+};
+
 using PartitionEntry =
     std::variant<StampEntry, CommitEntry, AcknowledgeEntry, AcknowledgeEventsEntry, AssignEntry,
                  PauseEntry, RecoveryEntry, ShardRecoveryEntry, ClockOffsetEntry, ChainEntry,
-                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, VersionEntry
+                 BuildEntry, DelayEntry, AlarmEntry, GatewayEntry, VersionEntry, SplitEntry
 #ifdef CHAINKEEPER_NEXT_RELEASE
                  ,
                  InputSizeEntry

@@ -75,17 +75,31 @@ MonotonicTime PartitionLeader::poll() {
     context_.propose(VersionEntry{context_.protocol_version});
   }
   const MonotonicTime edge_deadline = edges_.poll();
-  if (!proposed_shard_generations_.empty()) {
+  if (!proposed_shard_generations_.empty() || split_epoch_) {
     // The dispatcher has results of the epoch that is ending, so it must propose no more commits.
-    if (proposed_shard_generations_ != context_.state.get_shard_generations()) return edge_deadline;
+    if (split_epoch_ == context_.state.get_recovery_epoch() ||
+        (!proposed_shard_generations_.empty() &&
+         proposed_shard_generations_ != context_.state.get_shard_generations())) {
+      return edge_deadline;
+    }
     proposed_shard_generations_.clear();
+    split_epoch_.reset();
     dispatcher_.emplace(context_);
   }
   const MonotonicTime dispatch_deadline = get_dispatcher().poll();
   const MonotonicTime close_time =
       edges_.get_stamper().record_proposed_commit(dispatcher_->get_proposed_batch());
+  if (const SplitEntry* split = dispatcher_->find_due_split()) propose_split(*split);
   log_alarm();
   return std::min({edge_deadline, dispatch_deadline, close_time});
+}
+
+void PartitionLeader::propose_split(const SplitEntry& entry) {
+  spdlog::warn("partition {} splits batch {} into {} pieces, because its result is too large",
+               context_.partition, entry.batch, entry.pieces.size());
+  split_epoch_ = context_.state.get_recovery_epoch();
+  context_.propose(entry);
+  edges_.get_stamper().renumber_batches({entry.batch, entry.pieces.size() - 1});
 }
 
 void PartitionLeader::log_alarm() {

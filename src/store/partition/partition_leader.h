@@ -29,6 +29,7 @@ class PartitionLeader {
 
  private:
   void prefer_local_instances();
+  void propose_split(const SplitEntry& entry);
   void log_alarm();
 
   LeaderContext context_;
@@ -40,6 +41,8 @@ class PartitionLeader {
   // Not empty from the proposal of a ShardRecoveryEntry until the dispatcher is replaced. It then
   // has the state's generations after all proposals.
   ShardGenerations proposed_shard_generations_;
+  // Likewise from the proposal of a SplitEntry: the recovery epoch that it ends.
+  std::optional<RecoveryEpoch> split_epoch_;
   AlarmEntry proposed_alarm_;  // By this leader.
   BatchIndex observed_checkpoint_ = context_.state.get_checkpoint().batch;
 };

@@ -1,6 +1,7 @@
-// The methods of PartitionState that apply the recovery of the partition or of a shard.
+// The methods of PartitionState that start a generation or a recovery epoch.
 #include <algorithm>
 
+#include "store/partition/batch_renumbering.h"
 #include "store/partition/partition_state.h"
 
 namespace chainkeeper {
@@ -45,6 +46,43 @@ void PartitionState::discard_batches(bool keeps_complete_batches) {
 
 void PartitionState::apply(const ShardRecoveryEntry& entry) {
   core_.shard_generations[entry.shard] = entry.generation;
+  ++core_.recovery_epoch;
+  // Their operations may now differ from those that the other shards have executed.
+  for (StampedBatch& batch : core_.pending_batches) batch.is_renumbered = {};
+}
+
+void PartitionState::apply(SplitEntry& entry) {
+  CHECK_INVARIANT(entry.batch == checkpoint_.batch + 1 && !core_.pending_batches.empty(),
+                  "split entry is for batch {}, the checkpoint is {}", entry.batch,
+                  checkpoint_.batch);
+  std::deque<StampedBatch> later_batches = std::exchange(core_.pending_batches, {});
+  const StampedBatch whole = std::move(later_batches.front());
+  later_batches.pop_front();
+  const auto add_batch = [&](StampedBatch batch) {
+    batch.start = get_stamped();
+    batch.is_renumbered.value = true;
+    core_.pending_batches.push_back(std::move(batch));
+  };
+  // The window keeps its size now, and each run frees its overhead later.
+  std::uint64_t& freed_byte_count = core_.sessions.freed_byte_count;
+  freed_byte_count += whole.stamp.runs.size() * kRunOverheadBytes;
+  ByteReader records(whole.stamp.records.get_view());
+  for (auto& [stamp, role] : entry.pieces) {
+    freed_byte_count -= stamp.runs.size() * kRunOverheadBytes;
+    if (stamp.record_byte_count != 0 && !whole.stamp.has_lost_records())
+      stamp.records = whole.stamp.records.slice(records.read_bytes(stamp.record_byte_count));
+    StampedBatch piece{{}, whole.log_index, std::move(stamp), whole.protocol_version};
+    piece.piece.value = role;
+    add_batch(std::move(piece));
+  }
+  for (StampedBatch& batch : later_batches) add_batch(std::move(batch));
+
+  const BatchRenumbering renumbering{entry.batch, entry.pieces.size() - 1};
+  renumbering.renumber_keys(core_.notices.recoveries);
+  renumbering.renumber_keys(core_.notices.clock_offsets);
+  renumbering.renumber_keys(core_.notices.delays);
+  if (std::optional<BatchIndex>& chain_end = core_.deployment.chain_end)
+    chain_end = renumbering.get_last_index(*chain_end);
   ++core_.recovery_epoch;
 }
 

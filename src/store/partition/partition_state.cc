@@ -66,7 +66,7 @@ void PartitionState::apply_stamp(LogIndex index, StampEntry& entry) {
   core_.pending_batches.push_back({start, index, std::move(entry), get_protocol_version()});
 }
 
-EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
+std::optional<EntryReplacement> PartitionState::apply_commit(const CommitEntry& entry) {
   CHECK_INVARIANT(entry.batch == checkpoint_.batch + 1 && !core_.pending_batches.empty(),
                   "commit entry is for batch {}, the checkpoint is {}", entry.batch,
                   checkpoint_.batch);
@@ -77,8 +77,9 @@ EntryReplacement PartitionState::apply_commit(const CommitEntry& entry) {
   retained_.add_batch(entry, checkpoint_.time);
   if (core_.deployment.chain_end == entry.batch)
     set_chain(std::move(core_.deployment.next_chain.chain));
+  if (batch.piece.value) return std::nullopt;
   batch.stamp.records = {};
-  return {batch.log_index, encode_to_bytes(PartitionEntry{std::move(batch.stamp)})};
+  return EntryReplacement{batch.log_index, encode_to_bytes(PartitionEntry{std::move(batch.stamp)})};
 }
 
 void PartitionState::apply(const BuildEntry& entry) {
@@ -138,6 +139,18 @@ void PartitionState::apply_results(const StampedBatch& batch, const CommitEntry&
   record_durable_changes(results, batch.stamp);
   core_.sessions.store_outcomes(batch, std::span(stages).first(results.size() + 1),
                                 merged_actions_);
+}
+
+ExpiryPacer PartitionState::sample_exact_timers(Time stamp_time) const {
+  ExpiryPacer pacer(stamp_time);
+  for (std::size_t function = 0; function < tables_.size(); ++function) {
+    const std::uint64_t mask = deferred_table_masks_.empty() ? 0 : deferred_table_masks_[function];
+    const std::vector<RowStore>& tables = tables_[function].peek_tables();
+    for (std::size_t index = 0; index < tables.size(); ++index) {
+      if ((mask >> index & 1U) == 0) pacer.sample_rows(tables[index]);
+    }
+  }
+  return pacer;
 }
 
 std::uint64_t PartitionState::get_outcome_byte_count(EdgeId edge) const {

@@ -12,6 +12,7 @@
 #include "store/partition/drop_counts.h"
 #include "store/partition/edge_sessions.h"
 #include "store/partition/event_log.h"
+#include "store/partition/expiry_pacer.h"
 #include "store/partition/pending_notices.h"
 #include "store/partition/progress_state.h"
 #include "store/partition/retained_batches.h"
@@ -118,9 +119,8 @@ class PartitionState final : public StateMachine {
 
   const InstanceAssignment& get_assignment() const { return core_.deployment.assignment; }
   const NamedAssignment& get_named_assignment() const { return core_.deployment.named_assignment; }
-  // By function, as in FunctionResult. It is empty until this replica has applied a commit of the
-  // current chain.
-  std::span<const std::uint64_t> get_deferred_table_masks() const { return deferred_table_masks_; }
+  // Until this replica has applied a commit of the current chain, every table counts as exact.
+  ExpiryPacer sample_exact_timers(Time stamp_time) const;
   ReplicatedTables& get_tables(std::size_t function_index) { return tables_[function_index]; }
 
   // As in ReplicatedTables. A snapshot applies all deferred deltas at once, so it should wait.
@@ -169,7 +169,7 @@ class PartitionState final : public StateMachine {
   static std::vector<SharedBytes*> list_buffers(Core& core);
 
   void apply_stamp(LogIndex index, StampEntry& entry);
-  EntryReplacement apply_commit(const CommitEntry& entry);
+  std::optional<EntryReplacement> apply_commit(const CommitEntry& entry);
   void apply(const AcknowledgeEntry& entry) {
     core_.sessions.acknowledge_outcomes(entry.edge, entry.sequence);
     core_.sessions.free_received_outcomes(entry.edge, entry.received.value);
@@ -197,6 +197,7 @@ class PartitionState final : public StateMachine {
   // In partition_recovery.cc.
   void apply(const RecoveryEntry& entry);
   void apply(const ShardRecoveryEntry& entry);
+  void apply(SplitEntry& entry);
   void discard_batches(bool keeps_complete_batches);
 
   void share_function_pages(std::size_t function_index, Snapshot& snapshot);
@@ -207,8 +208,8 @@ class PartitionState final : public StateMachine {
   std::uint16_t partition_;
   PartitionSummary checkpoint_;
   Core core_;
-  std::vector<ReplicatedTables> tables_;  // By function.
-  std::vector<std::uint64_t> deferred_table_masks_;
+  std::vector<ReplicatedTables> tables_;             // By function.
+  std::vector<std::uint64_t> deferred_table_masks_;  // By function, as in FunctionResult.
   RetainedBatches retained_;
   ByteWriter merged_actions_;
   Generation image_generation_ = 0;            // Of the last batch that this object has committed.

@@ -12,6 +12,8 @@ struct StampedBatch {
   LogIndex log_index = 0;  // Of the stamp entry.
   StampEntry stamp;
   ProtocolVersion protocol_version = kBaseProtocolVersion;  // As of the stamp entry.
+  AddedField<8, bool> is_renumbered;                        // It was pending at a SplitEntry.
+  AddedField<8, std::optional<PieceRole>> piece;            // It shares its stamp entry.
 
   BatchIndex get_index() const { return start.batch + 1; }
   PartitionSummary get_end() const {

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "runtime/event.h"
-#include "store/partition/expiry_pacer.h"
 #include "store/partition/second_pass.h"
 
 namespace chainkeeper {
@@ -94,16 +93,7 @@ bool Stamper::has_capacity(EdgeId edge) const {
 Time Stamper::find_step_end() const {
   const std::pair start(context_.state.get_checkpoint().batch, time_);
   if (std::exchange(step_start_, start) == start) return step_end_;
-  const std::span<const std::uint64_t> masks = context_.state.get_deferred_table_masks();
-  ExpiryPacer pacer(time_);
-  for (std::size_t function = 0; function < context_.state.get_chain().functions.size();
-       ++function) {
-    const std::vector<RowStore>& tables = context_.state.get_tables(function).peek_tables();
-    for (std::size_t index = 0; index < tables.size(); ++index) {
-      if (masks.empty() || (masks[function] >> index & 1U) == 0) pacer.sample_rows(tables[index]);
-    }
-  }
-  return step_end_ = pacer.find_step_end();
+  return step_end_ = context_.state.sample_exact_timers(time_).find_step_end();
 }
 
 // Returns whether the stamp time must reach the clock in several ticks, one for each commit.
@@ -326,6 +316,13 @@ void Stamper::set_pause_revision(PauseRevision revision) {
   close_batch();
   pause_revision_ = revision;
   context_.propose(PauseEntry{revision});
+}
+
+void Stamper::renumber_batches(const BatchRenumbering& renumbering) {
+  last_batch_ = renumbering.get_last_index(last_batch_);
+  progress_batch_ = renumbering.get_last_index(progress_batch_);
+  context_.descriptions.clear();
+  context_.steady_lead.renumber_batches(renumbering);
 }
 
 MonotonicTime Stamper::poll() {

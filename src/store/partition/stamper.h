@@ -46,6 +46,9 @@ class Stamper {
   // Proposes `revision` if it is new. No record follows the entry of a pause.
   void set_pause_revision(PauseRevision revision);
 
+  // Call it with the proposal of a SplitEntry.
+  void renumber_batches(const BatchRenumbering& renumbering);
+
   // Proposes the open batch, or a tick if the partition is idle. Returns the next deadline.
   MonotonicTime poll();
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "store/partition/batch_renumbering.h"
 #include "store/partition/partition_state.h"
 #include "store/replica/group_clock.h"
 
@@ -31,6 +32,9 @@ class SteadyClockLead {
   void delay_commit(BatchIndex batch, MonotonicTime now) {
     if (lead_ > 0s) [[unlikely]]
       commit_times_[batch] = std::max(commit_times_[batch], now + lead_);
+  }
+  void renumber_batches(const BatchRenumbering& renumbering) {
+    renumbering.renumber_keys(commit_times_);
   }
   void poll(MonotonicTime now);
 

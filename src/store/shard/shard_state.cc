@@ -22,6 +22,16 @@ std::optional<EntryReplacement> ShardState::apply_entry(LogIndex /*index*/,
   return std::nullopt;
 }
 
+void ShardState::Origin::queue_replay() {
+  ReplayQueue& queue = replay.value;
+  queue.end_index = std::max(queue.end_index, next_index.value_or(0));
+  for (auto request = requests.rbegin(); request != requests.rend(); ++request) {
+    const std::string operations = std::exchange(request->operations.value, {});
+    if (!operations.empty())
+      queue.requests.emplace_front(*request, SharedBytes::copy_from(get_text_bytes(operations)));
+  }
+}
+
 void ShardState::Origin::start_epoch(std::pair<Generation, RecoveryEpoch> next_epoch) {
   for (ExecutedRequest& request : requests) superseded_requests[request.batch] = std::move(request);
   requests.clear();
@@ -46,7 +56,12 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
   if (is_new && entry.is_cluster_restored) origin.next_index.reset();  // Saved state has no marks.
   const std::pair epoch(id.partition_generation, id.recovery_epoch);
   if (epoch < origin.epoch) return {id, ShardStatus::kStale};
-  if (epoch > origin.epoch) origin.start_epoch(epoch);
+  if (request.is_renumbered.value && protocol_version_ < 8) return {id, ShardStatus::kMismatch};
+  if (epoch > origin.epoch) {
+    if (epoch.first != origin.epoch.first) origin.replay = {};
+    if (epoch.first == origin.epoch.first && protocol_version_ >= 8) origin.queue_replay();
+    origin.start_epoch(epoch);
+  }
   origin.trim_requests(request.checkpoint);
   if (id.batch <= origin.checkpoint) return {id, ShardStatus::kStale};
 
@@ -65,8 +80,20 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
       return {id, ShardStatus::kGap};
     }
     if (request.first_index < *origin.next_index) return {id, ShardStatus::kMismatch};
-    executed =
-        origin.requests.insert(executed, execute_request(entry, origin, digest, operation_count));
+    std::optional<ExecutedRequest> result = take_earlier_request(request, origin, digest);
+    if (result) {
+      summary_.suppressed_operation_count += operation_count;
+    } else if (request.is_renumbered.value && request.first_index < origin.replay.value.end_index) {
+      return {id, ShardStatus::kMismatch};
+    } else {
+      origin.replay = {};
+      result = execute_request(entry, operation_count);
+    }
+    result->batch = id.batch;
+    result->first_index = request.first_index;
+    result->digest = digest;
+    if (protocol_version_ >= 8) result->operations.value = get_text(request.operations);
+    executed = origin.requests.insert(executed, *std::move(result));
     *origin.next_index += operation_count;
   }
   return {.id = id,
@@ -77,16 +104,20 @@ ShardReply ShardState::answer_request(const ShardEntry& entry) {
           .clock_step = executed->clock_step};
 }
 
-ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry, Origin& origin,
-                                                        std::uint64_t digest,
-                                                        std::size_t operation_count) {
-  const ShardRequest& request = *entry.request;
-  auto superseded = origin.superseded_requests.extract(request.id.batch);
-  if (superseded && superseded.mapped().digest == digest) {
-    summary_.suppressed_operation_count += operation_count;
-    superseded.mapped().first_index = request.first_index;
-    return std::move(superseded.mapped());
+std::optional<ExecutedRequest> ShardState::take_earlier_request(const ShardRequest& request,
+                                                                Origin& origin,
+                                                                std::uint64_t digest) {
+  if (std::optional<ExecutedRequest> part = origin.replay.value.take_request(request)) {
+    origin.superseded_requests.erase(part->batch);
+    return part;
   }
+  auto superseded = origin.superseded_requests.extract(request.id.batch);
+  if (!superseded || superseded.mapped().digest != digest) return std::nullopt;
+  return std::move(superseded.mapped());
+}
+
+ExecutedRequest ShardState::execute_request(const ShardEntry& entry, std::size_t operation_count) {
+  const ShardRequest& request = *entry.request;
   const std::optional<Time> time = entry.time ? std::optional(executor_.get_time()) : std::nullopt;
   const Duration clock_step =
       clock_steps_.logged_sum - std::exchange(clock_steps_.executed_sum, clock_steps_.logged_sum);
@@ -95,14 +126,11 @@ ShardState::ExecutedRequest ShardState::execute_request(const ShardEntry& entry,
   executor_.execute_operations(request.operations, time, results_);
   const std::uint64_t first_position = summary_.operation_count;
   summary_.operation_count += operation_count;
-  return {request.id.batch,
-          request.first_index,
-          digest,
-          first_position,
-          time,
-          SharedBytes::copy_from(results_.get_view()),
-          std::exchange(executor_.get_errors(), {}),
-          clock_step};
+  return {.first_position = first_position,
+          .time = time,
+          .results = SharedBytes::copy_from(results_.get_view()),
+          .errors = std::exchange(executor_.get_errors(), {}),
+          .clock_step = clock_step};
 }
 
 Snapshot ShardState::take_snapshot(bool is_for_replica) {

@@ -9,6 +9,7 @@
 #include "protocol/data_messages.h"
 #include "runtime/shard_executor.h"
 #include "store/replica/state_machine.h"
+#include "store/shard/executed_request.h"
 
 namespace chainkeeper {
 
@@ -48,17 +49,6 @@ class ShardState final : public StateMachine {
   void fill_mark(disk::Mark& mark) const override;
   void load_image(disk::Image& image) override;
 
-  struct ExecutedRequest {
-    BatchIndex batch = 0;
-    std::uint64_t first_index = 0;
-    std::uint64_t digest = 0;  // Of the operations.
-    std::uint64_t first_position = 0;
-    std::optional<Time> time;
-    SharedBytes results;
-    ShardErrors errors;
-    Duration clock_step{};
-  };
-
   struct ClockSteps {
     Duration logged_sum{};
     Duration executed_sum{};  // As of the last executed request.
@@ -74,7 +64,10 @@ class ShardState final : public StateMachine {
     // Those of earlier epochs. The same operations get their results again, and others replace
     // them.
     std::map<BatchIndex, ExecutedRequest> superseded_requests;
+    AddedField<8, ReplayQueue> replay;
 
+    // Call it before start_epoch, for an epoch of the same generation.
+    void queue_replay();
     void start_epoch(std::pair<Generation, RecoveryEpoch> next_epoch);
     void trim_requests(BatchIndex committed_batch);
   };
@@ -97,8 +90,10 @@ class ShardState final : public StateMachine {
   void track_durable_tables();
   void record_durable_changes();
   ShardReply answer_request(const ShardEntry& entry);
-  ExecutedRequest execute_request(const ShardEntry& entry, Origin& origin, std::uint64_t digest,
-                                  std::size_t operation_count);
+  // Returns nothing unless an earlier epoch has executed these operations.
+  static std::optional<ExecutedRequest> take_earlier_request(const ShardRequest& request,
+                                                             Origin& origin, std::uint64_t digest);
+  ExecutedRequest execute_request(const ShardEntry& entry, std::size_t operation_count);
 
   ShardExecutor executor_;
   std::size_t function_id_;

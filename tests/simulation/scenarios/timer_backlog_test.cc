@@ -3,7 +3,6 @@
 #include <set>
 #include <utility>
 
-#include <gtest/gtest-spi.h>
 #include <nlohmann/json.hpp>
 
 #include "simulation/planned_stop.h"
@@ -308,18 +307,16 @@ TEST_F(ExactTimerBacklogTest, StopJoinsNoLargeDeadlinesInOneBatch) {
   cluster.finish();
 }
 
-using TimerBatchKnownIssueTest = ExactTimerBacklogTest;
-
 // The result of a batch must fit one message.
-TEST_F(TimerBatchKnownIssueTest, LargeResultOfOneDeadlineHaltsNothing) {
+TEST_F(ExactTimerBacklogTest, LargeResultOfOneDeadlineHaltsNothing) {
   log.record_byte_count = 32 << 10;
   log.row_count = kMaxBatchResultBytes / log.record_byte_count + 1;
   Cluster& cluster = start_with_timers(/*interval=*/0s);
-  wait_for_timers(cluster, log.row_count);
-  cluster.run_for(100ms);
-  const PartitionReport report = get_partition_report(0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(report.is_halted), "is_halted");
-  EXPECT_NE(report.alarm.find(std::to_string(kMaxBatchResultBytes)), std::string::npos);
+  cluster.wait_until("the records", [&] {
+    const PartitionReport report = get_partition_report(0);
+    EXPECT_FALSE(report.is_halted) << report.alarm;
+    return report.is_halted || report.unacknowledged_record_byte_count > kMaxBatchResultBytes;
+  });
 }
 
 TEST_F(ExactTimerBacklogTest, PeriodicTimersUseBoundedBatches) {
