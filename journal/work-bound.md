@@ -49,6 +49,25 @@ reconstruction nor five more minutes on that shape found it again. A lower budge
 A table above a million slots now gets more lists, so a query reads at most 16 rows of other groups on average. A query also links a 64th of the slots that it has scanned.
 With one chunk per query, the first queries of a new instance together scanned a table of *n* rows *n* / 4,096 times.
 
+## On processes
+
+The packet path has 0.13% more instructions (912.4 and 913.6 million in the functions, by callgrind, for `verify` of 200,000 packets).
+
+One run had 4 million flows in four partitions, the four functions in one segment, the public rules, and 5,000 bystander packets/s. All its processes shared three CPUs of an overloaded machine. No packet was lost.
+
+| Step | Longest delay | CPU time of an instance's event loop |
+| --- | --- | --- |
+| None, 15 s | 12 ms | 1.5 s |
+| A reload of the rules, 5 s | 21 ms | 0.5 s |
+| A drain of half the flows with a timeout, 30 s | 206 ms | 6.7 s |
+| The next 100 s, in which the detectors' idle flows were due to expire | 442 ms | 8.7 s |
+
+So the goal of 50 ms is **not shown**. The removal of a prefix did not run, since the reload lacked its drain.
+
+A reload from one copy of the public rules to three delayed packets by 48 to 78 ms with two instances, and by 50 to 56 ms with 0.2.0. With 16 instances on the same three CPUs it took 137 to 278 ms,
+while each of them unpacked the rules. No event loop of a store node or an instance then ran for over 10 ms at once. `SCHED_BATCH` with long slices and `SCHED_IDLE` for the loading threads changed little;
+each node had its own session, in which alone a priority counts. The regression on an idle machine is not traced.
+
 ## What still grows
 
 - The recovery from a disk sets a timer for every lease, and restores every manual block, in one callback. No packet passes before its end in any case.
