@@ -1,6 +1,6 @@
-# Two tests fail on a busy machine
+# Tests that fail on a busy machine
 
-**Found by** a CI run. Both tests had passed in every earlier run of the same source.
+**Found by** two CI runs. The tests had passed in every earlier run of the same source.
 
 ## `BenchTest.VerifiesReturningSubscribersThroughTheLossOfAHost`
 
@@ -22,3 +22,20 @@ A failure timeout of 10 s did not remove the cause, because a descheduled leader
 
 **Fix.** The test was wrong. It keeps 40 MiB for the instances, and for the store nodes unless one has replayed packets or leads more than three partitions. Otherwise a store node may grow by 56 MiB, of the 140 MB that wait.
 `test_leader_changes_with_full_windows_bound_memory` forces six rounds of elections.
+
+## `api_test.test_tokens_and_the_api_outlast_a_rotation_of_the_cluster_key`
+
+**Symptom.** `key activate` refused for "a process at 127.0.0.1:40445 (no answer)".
+
+**Cause.** The nodes list the addresses of commands that have recently exited, and the survey takes a closed port as proof of the exit. A parallel test had begun to listen on that port.
+With listeners on all freed ports, the test fails every time, also on 8d3b8617. The product cannot tell such a listener from a process with another key, so it rightly refuses.
+
+**Fix.** The tests that run `key` or `upgrade` have a network namespace of their own.
+
+## `IdsLinuxStreamTest.InvalidSegmentsNeitherChangeNorStallAStream/ServerIpv6SynCookies`
+
+**Symptom.** Linux did not answer the first SYN of the first trial.
+
+**Cause,** by reading. The kernel adds the local route of an IPv6 address in a work queue, which had not run yet.
+
+**Fix.** `LinuxHost` waits for that route.

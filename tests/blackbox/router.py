@@ -31,6 +31,7 @@ class Source:
     flows: Iterator[Packets]
     packets_per_second: int
     live_flow_count: int
+    may_lose_payload: bool = False  # The router then awaits only its packets without payload.
     ready_senders: deque["FlowSender"] = field(default_factory=deque)
     due_time: float = 0
     delays_seconds: list[float] = field(default_factory=list)
@@ -49,6 +50,7 @@ class FlowSender:
     next_packet: Packet | None
     in_flight_indexes: deque[int] = field(default_factory=deque)
     is_waiting: bool = False
+    last_optional_index: int = -1
 
 
 def remove_translation(packet: Packet, is_outbound: bool) -> Packet:
@@ -66,6 +68,7 @@ class Router:
         self.model = ChainModel(ALL_FUNCTIONS, has_live_clock=True)
         self.record = Record(ALL_FUNCTIONS, [], [], [], [], [], has_live_clock=True)
         self.in_flight: dict[Packet, tuple[FlowSender, int, Endpoint, float]] = {}
+        self.optional_packets: dict[Packet, tuple[FlowSender, int]] = {}  # That have not left.
         self.translations: dict[tuple[int, Endpoint], Endpoint] = {}
         self.violations: list[str] = []
 
@@ -106,7 +109,9 @@ class Router:
         if verdict == UNSENT:
             return
         flow, is_outbound = get_flow(packet)
-        if verdict == FORWARD:
+        if verdict == FORWARD and sender.source.may_lose_payload and packet.payload:
+            self.optional_packets[remove_translation(packet, is_outbound)] = sender, index
+        elif verdict == FORWARD:
             sender.in_flight_indexes.append(index)
             self.in_flight[remove_translation(packet, is_outbound)] = (
                 sender, index, flow.local, time.monotonic())
@@ -125,6 +130,12 @@ class Router:
         frame = self.receive_frame()
         data = frame[len(INSIDE_HEADER):]
         packet, is_outbound = decode_packet(data), frame[VNI_OFFSET] == OUTSIDE_HEADER[VNI_OFFSET]
+        if optional := self.optional_packets.pop(remove_translation(packet, is_outbound), None):
+            sender, index = optional
+            if index < sender.last_optional_index:
+                self.violations.append(f"packet {index} left after {sender.last_optional_index}")
+            sender.last_optional_index = index
+            return
         if not (entry := self.in_flight.pop(remove_translation(packet, is_outbound), None)):
             self.violations.append(f"a duplicate, changed or refused packet left: {packet[:6]}")
             return

@@ -180,7 +180,12 @@ class GatewayTest(GatewayFixture):
         for payload in payloads:
             self.send_packet(make_packet(5000, payload))
             time.sleep(0.0002)
-        time.sleep(self.edge_timeout_seconds + 1)
+        # A new leader continues the suspension.
+        for index in range(2 * self.edge_timeout_seconds + 2):
+            self.pause_processes(f"store:{index % 3}")
+            time.sleep(0.3)
+            self.send_signal(SIGCONT, f"store:{index % 3}")
+            time.sleep(0.2)
         self.router.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 2**25)
         self.send_signal(SIGCONT, *instances)
         for payload in payloads:

@@ -66,7 +66,7 @@ class PublicRuleFloodTest(DeploymentTest):
                    for node in status["nodes"] if node["role"] == "store")
 
     def run_flood(self, flood: Source) -> Json:
-        """Returns the status after every packet has left, unchanged and with no failover."""
+        """Returns the status after every packet has left unchanged, and with no failover."""
         def generate_bystander_flows() -> Iterator[Packets]:
             while flood.ready_senders or any(
                     sender.source is flood for sender, *_ in router.in_flight.values()):
@@ -77,15 +77,21 @@ class PublicRuleFloodTest(DeploymentTest):
         bystanders = Source(generate_bystander_flows(), 500, 50)
         start_time = time.monotonic()
         router.exchange_packets(flood, bystanders)
-        print(f"\n{len(flood.delays_seconds)} packets of the flood in "
+        print(f"\nThe flood took "
               f"{time.monotonic() - start_time:.1f} s. {len(bystanders.delays_seconds)} of "
               f"bystanders waited up to {max(bystanders.delays_seconds) * 1000:.0f} ms.")
-        self.assertEqual(router.violations, [])
         self.subscribers = {address for _, (address, _) in router.model.mapped_endpoints}
         status = self.wait_for_status(
             lambda status: sum(partition.get("packets", 0) - partition.get("lag_packets", 0)
                                for partition in status["partitions"]) == len(router.record.rows),
             "the leaders reported every packet as committed")
+        # The IDS drops a segment of a sender that has no steps left, so that it is retransmitted.
+        drop_count = sum(drop["packets"] for drop in status["drops"]
+                         if (drop["function"], drop["reason"]) == ("ids", "inspection_limit"))
+        while len(router.optional_packets) > drop_count:
+            router.receive_packet()
+        self.assertEqual(len(router.optional_packets), drop_count)
+        self.assertEqual(router.violations, [])
         self.assertEqual(self.count_failovers(status), self.count_failovers(first_status))
         return status
 
@@ -110,7 +116,7 @@ class PublicRuleFloodTest(DeploymentTest):
         self.start_collector()
         start_time = time.monotonic()
         flows = islice(iter(self.traffic.generate_shellcode_flow, None), self.connection_count)
-        self.run_flood(Source(flows, SEGMENTS_PER_SECOND, 4))
+        self.run_flood(Source(flows, SEGMENTS_PER_SECOND, 4, may_lose_payload=True))
         minute_count = 2 + (time.monotonic() - start_time) // 60
         counts = self.count_alerts()
         self.assertGreaterEqual(counts[SHELLCODE_ID], MAX_ALERTS_PER_HOST // 2)

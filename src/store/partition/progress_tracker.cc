@@ -90,8 +90,13 @@ Progress ProgressTracker::compute_progress(const Progress& previous) {
 void ProgressTracker::extend_suspension(Time pending_time) {
   const MonotonicTime now = context_.store.now;
   const Duration max_wait = get_max_packet_wait(context_.store.options.node.timeouts);
-  const Duration stall_duration =
-      std::max(now - context_.stall_start.value_or(now), context_.gate.get_wait(now));
+  // The age of the oldest batch also covers the terms of earlier leaders.
+  const PartitionState& state = context_.state;
+  const BatchIndex checkpoint = state.get_checkpoint().batch;
+  const Time stamp_time = checkpoint < state.get_stamped().batch
+                              ? state.get_pending_batch(checkpoint + 1).stamp.end_time
+                              : now_;
+  const Duration stall_duration = std::max(now_ - stamp_time, context_.gate.get_wait(now));
   // The gateways send their backlog faster than it ages.
   const bool is_draining = now < resubmission_deadline_ && now_ - pending_time > max_wait &&
                            pending_time - drained_time_ > kResubmissionTimeout;

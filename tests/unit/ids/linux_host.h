@@ -91,6 +91,10 @@ class LinuxHost {
                             "ip address add 2001:db8:0:1::7/128 dev tun0 nodad &&"
                             "ip route add default dev tun0 && ip -6 route add default dev tun0"),
                 0);
+      // The kernel adds an IPv6 address's local route in a work queue, even without DAD.
+      ASSERT_EQ(std::system("until ip -6 route show table local | grep -q 2001:db8:0:1::7; do"
+                            " sleep 0.01; done"),
+                0);
       test(host);
     }).join();
     return is_permitted;
