@@ -15,4 +15,4 @@ These ran on 29cb2a75. None gave a wrong result.
 **Seed 402001904 never converged.** Two hosts had a stand-in of one build. A stand-in that has been stopped counts as alive until its timeout, so the controller chose it as the reserve,
 which restarted it and stopped the other, in turns. 88935291 asks the host whether it still runs the stand-in. Those 5,000 seeds then ran again, with only the five late ones.
 
-**The 23 late seeds are open,** and only one was read. In 452001422 the leader had left a failed instance, and had not activated its warm standby after 1 s.
+**Only one of the 23 late seeds was read.** In 452001422 the warm standby had [another build](bugs/cut-build-has-no-stand-in.md).

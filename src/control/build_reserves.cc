@@ -9,6 +9,8 @@ namespace chainkeeper {
 namespace {
 
 using DomainsByBuild = std::map<BuildId, std::set<std::string_view>>;
+using Instances = std::vector<const KnownNode*>;
+using InstancePredicate = std::function<bool(const KnownNode&)>;
 
 class ReserveSelector {
  public:
@@ -17,20 +19,12 @@ class ReserveSelector {
 
   // Returns whether its reserves are ready.
   bool cover_segment(std::size_t segment) {
-    const DomainsByBuild builds = list_used_builds(segment);
+    std::map<BuildId, Instances> builds = list_used_builds(segment);
     if (builds.size() < 2) return true;
     bool is_ready = true;
-    for (const auto& [build, domains] : builds) {
-      if (domains.size() >= 2) continue;
-      const StandIn stand_in{view_.spec.layout.segments[segment].name, build};
-      if (const KnownNode* reserve = find_reserve(segment, build, domains)) {
-        view_.reserve_instances.emplace_back(segment, reserve);
-        if (reserve->is_stand_in()) stand_ins_[reserve->report.stand_in_parent].insert(stand_in);
-        is_ready &= !reserve->report.loaded_versions.empty();
-      } else if (const KnownNode* parent = find_parent(stand_in, domains)) {
-        stand_ins_[parent->id].insert(stand_in);
-        is_ready = false;
-      }
+    for (auto& [build, instances] : builds) {
+      is_ready &= cover_domain_loss(segment, build, instances);
+      is_ready &= cover_cut(segment, build, instances);
     }
     return is_ready;
   }
@@ -51,12 +45,63 @@ class ReserveSelector {
   }
 
  private:
-  // Returns the builds that are placed or logged, each with the domains of its placed instances.
-  DomainsByBuild list_used_builds(std::size_t segment) const {
-    DomainsByBuild builds;
+  // These three append the reserve to `instances`, which have `build`, and return false until it
+  // is ready. In a cluster with one domain, a second process is the best that is possible.
+  bool cover_domain_loss(std::size_t segment, BuildId build, Instances& instances) {
+    std::set<std::string_view> domains;
+    for (const KnownNode* node : instances) domains.insert(node->report.failure_domain);
+    const bool has_one_domain = std::ranges::all_of(view_.instances, [&](const KnownNode* node) {
+      return node->report.failure_domain == view_.instances.front()->report.failure_domain;
+    });
+    if ((has_one_domain ? instances.size() : domains.size()) >= 2) return true;
+    // A drained node serves only as the last resort, so that its drain can end.
+    return add_reserve(segment, build, instances, [&](const KnownNode& node) {
+      return (has_one_domain || !domains.contains(node.report.failure_domain)) &&
+             (domains.empty() || !view_.is_drained(node.id));
+    });
+  }
+
+  // An instance that is cut off still reports to the controller, but can replay nothing.
+  bool cover_cut(std::size_t segment, BuildId build, Instances& instances) {
+    if (!view_.links.has_failed_links() || instances.empty()) return true;
+    for (std::size_t partition = 0; partition < view_.spec.layout.partition_count; ++partition) {
+      const PartitionReport* report = view_.groups[partition].find_partition_report();
+      const auto is_cut_off = [&](const KnownNode* node) {
+        return view_.is_cut_off(node->id, segment, partition);
+      };
+      if (report == nullptr || segment >= report->segments.size() ||
+          report->segments[segment].build != build || !std::ranges::all_of(instances, is_cut_off)) {
+        continue;
+      }
+      return add_reserve(segment, build, instances, [&](const KnownNode& node) {
+        return !is_cut_off(&node) &&
+               !has_child(node, [&](const KnownNode& child) { return is_cut_off(&child); });
+      });
+    }
+    return true;
+  }
+
+  // `is_eligible` applies to the reserve, or to the parent of a new stand-in.
+  bool add_reserve(std::size_t segment, BuildId build, Instances& instances,
+                   const InstancePredicate& is_eligible) {
+    const StandIn stand_in{view_.spec.layout.segments[segment].name, build};
+    if (const KnownNode* reserve = find_reserve(segment, build, is_eligible)) {
+      view_.reserve_instances.emplace_back(segment, reserve);
+      instances.push_back(reserve);
+      if (reserve->is_stand_in()) stand_ins_[reserve->report.stand_in_parent].insert(stand_in);
+      return !reserve->report.loaded_versions.empty();
+    }
+    const KnownNode* parent = find_parent(stand_in, is_eligible);
+    if (parent != nullptr) stand_ins_[parent->id].insert(stand_in);
+    return parent == nullptr;
+  }
+
+  // Returns the builds that are placed or logged, each with its placed instances.
+  std::map<BuildId, Instances> list_used_builds(std::size_t segment) const {
+    std::map<BuildId, Instances> builds;
     for (const Candidate& instance : placement_.segments[segment].instances) {
       const KnownNode* node = view_.registry.find_live_node(instance.id);
-      if (node != nullptr) builds[node->report.version.build].insert(node->report.failure_domain);
+      if (node != nullptr) builds[node->report.version.build].push_back(node);
     }
     for (const GroupView& group : view_.groups) {
       const PartitionReport* report = group.find_partition_report();
@@ -68,10 +113,10 @@ class ReserveSelector {
     return builds;
   }
 
-  // A drained node serves only as the last resort, so that its drain can end.
-  bool adds_domain(const KnownNode& node, const std::set<std::string_view>& domains) const {
-    return !domains.contains(node.report.failure_domain) &&
-           (domains.empty() || !view_.is_drained(node.id));
+  bool has_child(const KnownNode& parent, const InstancePredicate& predicate) const {
+    return std::ranges::any_of(view_.instances, [&](const KnownNode* node) {
+      return node->report.stand_in_parent == parent.id && predicate(*node);
+    });
   }
 
   bool is_taken(const KnownNode* node) const {
@@ -85,8 +130,8 @@ class ReserveSelector {
 
   // Returns the oldest eligible instance that is not drained and is preferred, as far as possible.
   // So the choice stays until the instance has reported its new work.
-  const KnownNode* find_instance(const std::function<bool(const KnownNode&)>& is_eligible,
-                                 const std::function<bool(const KnownNode&)>& is_preferred) const {
+  const KnownNode* find_instance(const InstancePredicate& is_eligible,
+                                 const InstancePredicate& is_preferred) const {
     const auto get_rank = [&](const KnownNode* node) {
       return std::tuple(view_.is_drained(node->id), !is_preferred(*node), node->first_report_time);
     };
@@ -107,10 +152,10 @@ class ReserveSelector {
   }
 
   const KnownNode* find_reserve(std::size_t segment, BuildId build,
-                                const std::set<std::string_view>& domains) const {
+                                const InstancePredicate& is_eligible) const {
     return find_instance(
         [&](const KnownNode& node) {
-          return node.report.version.build == build && adds_domain(node, domains) &&
+          return node.report.version.build == build && is_eligible(node) &&
                  view_.get_segment_index(node.report).value_or(segment) == segment &&
                  !view_.has_failed_to_load(node.report) && !is_taken(&node) &&
                  !is_stopped_stand_in(node);
@@ -119,16 +164,14 @@ class ReserveSelector {
   }
 
   const KnownNode* find_parent(const StandIn& stand_in,
-                               const std::set<std::string_view>& domains) const {
-    const auto has_failed_child = [&](const KnownNode& parent) {
-      return std::ranges::any_of(view_.instances, [&](const KnownNode* node) {
-        return node->report.stand_in_parent == parent.id && view_.has_failed_to_load(node->report);
-      });
+                               const InstancePredicate& is_eligible) const {
+    const auto has_failed = [&](const KnownNode& node) {
+      return view_.has_failed_to_load(node.report);
     };
     return find_instance(
         [&](const KnownNode& node) {
-          return node.report.kept_builds.contains(stand_in.build) && adds_domain(node, domains) &&
-                 !has_failed_child(node);
+          return node.report.kept_builds.contains(stand_in.build) && is_eligible(node) &&
+                 !has_child(node, has_failed);
         },
         [&](const KnownNode& node) { return node.report.stand_ins.contains(stand_in); });
   }

@@ -11,6 +11,7 @@ namespace chainkeeper {
 
 // Sets `view.reserve_instances`: for each build whose placed instances are in fewer than two
 // domains, one that is not placed and in another. If there is none, it starts a stand-in there.
+// A build whose instances are all cut off from a partition that needs it gets a further one.
 // Returns whether every reserve that is possible has loaded its segment.
 bool select_reserve_instances(ClusterView& view, const Placement& placement, CommandSender& sender);
 

@@ -49,6 +49,29 @@ void add_fallback_instances(const ClusterView& view, std::size_t partition,
   }
 }
 
+BuildId get_build(const ClusterView& view, const NodeId& id) {
+  const KnownNode* node = view.registry.find_live_node(id);
+  return node == nullptr ? BuildId{} : node->report.version.build;
+}
+
+// Appends an instance of `logged_build` if all those of `assignment` are cut off.
+void add_fallback_of_build(const ClusterView& view, BuildId logged_build,
+                           const std::function<bool(const NodeId&)>& is_usable,
+                           const std::function<bool(const NodeId&)>& is_cut_off,
+                           std::vector<NodeId>& assignment) {
+  const auto can_replay = [&](const NodeId& id) {
+    return get_build(view, id) == logged_build && !is_cut_off(id);
+  };
+  if (logged_build == BuildId{} || std::ranges::none_of(assignment, is_cut_off) ||
+      std::ranges::any_of(assignment, can_replay)) {
+    return;
+  }
+  const auto found = std::ranges::find_if(view.instances, [&](const KnownNode* instance) {
+    return can_replay(instance->id) && is_usable(instance->id);
+  });
+  if (found != view.instances.end()) assignment.push_back((*found)->id);
+}
+
 // The placement has only the instances that this controller hears. One that a leader uses works all
 // the same, so it keeps its partitions unless it is drained, or a spare has completed the segment.
 bool uses_unheard_instance(const ClusterView& view, const Placement& placement, std::size_t segment,
@@ -72,11 +95,6 @@ InstancePair keep_warm_instances(const ClusterView& view, const InstancePair& pl
   append(plan.active);
   ids.resize(2);
   return {ids[0], ids[1]};
-}
-
-BuildId get_build(const ClusterView& view, const NodeId& id) {
-  const KnownNode* node = view.registry.find_live_node(id);
-  return node == nullptr ? BuildId{} : node->report.version.build;
 }
 
 // A partition needs the instances of `logged_build` until it has logged another build. A new leader
@@ -196,6 +214,7 @@ std::vector<std::set<std::uint16_t>> reconcile_assignments(const ClusterView& vi
         return view.is_cut_off(node, segment, partition);
       };
       add_fallback_instances(view, partition, is_usable, is_cut_off, next.back());
+      add_fallback_of_build(view, segment_report.build, is_usable, is_cut_off, next.back());
       if (next.back().empty() && segment_report.is_in_chain) next.back() = current[segment];
       if (next.back() != current[segment] || !is_plan_running(plan, segment_report)) {
         unconverged_partitions[segment].insert(partition);

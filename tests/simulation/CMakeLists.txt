@@ -38,9 +38,3 @@ set_tests_properties(simulation_disk_seeds simulation_limited_link_seeds simulat
 add_test(NAME simulation_two_stand_ins_seed
   COMMAND chainkeeper_simulate --first-seed 402001904 --seed-count 1)
 set_tests_properties(simulation_two_stand_ins_seed PROPERTIES LABELS simulation)
-
-# An expected failure. A change of the protocol can change what the seed does; then search for another.
-add_test(NAME PartialFaultKnownIssueTest
-  COMMAND chainkeeper_simulate --first-seed 452001422 --seed-count 1)
-set_tests_properties(PartialFaultKnownIssueTest PROPERTIES LABELS simulation
-  PASS_REGULAR_EXPRESSION "a record waited for over 1000 ms during the fault")

@@ -73,7 +73,15 @@ class PlacementSearch {
       const InstanceAssignment& assignment = report.partition->assignment;
       for (std::size_t segment = 0; segment < std::min(assignment.size(), segment_count);
            ++segment) {
-        instance_sides_[group].push_back(list_instance_sides(assignment[segment], segment));
+        std::vector<NodeId> instances = assignment[segment];
+        // Only the logged build may replay a batch, and a stand-in needs the controller.
+        const BuildId build = report.partition->segments.at(segment).build;
+        std::erase_if(instances, [&](const NodeId& id) {
+          const Process* instance = cluster.get_network().find_process(id);
+          return build != BuildId{} && instance != nullptr && instance->is_alive() &&
+                 instance->get_node<InstanceNode>().make_report().version.build != build;
+        });
+        instance_sides_[group].push_back(list_instance_sides(instances, segment));
       }
     }
   }
@@ -124,11 +132,15 @@ class PlacementSearch {
 
   Sides list_instance_sides(const std::vector<NodeId>& assigned, std::size_t segment) const {
     Sides sides;
-    for (const Process* instance : cluster_.get_instances()) {
-      if (uses_controller_ ? instance_segments_.at(instance) == segment
-                           : contains_node(assigned, instance->get_id())) {
-        sides.insert(get_side(instance->get_id()));
+    if (uses_controller_) {
+      for (const auto& [instance, instance_segment] : instance_segments_) {
+        if (instance_segment == segment) sides.insert(get_side(instance->get_id()));
       }
+      return sides;
+    }
+    for (const NodeId& id : assigned) {
+      const Process* instance = cluster_.get_network().find_process(id);
+      if (instance != nullptr && instance->is_alive()) sides.insert(get_side(id));
     }
     return sides;
   }

@@ -3,6 +3,7 @@
 #include <vector>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "simulation/progress_oracle.h"
 #include "simulation/scenarios/scenario.h"
@@ -358,6 +359,24 @@ TEST_F(RecoveryLimitTest, BacklogNearFullLoadDrainsAtTheSpareCapacity) {
 
   EXPECT_LT(cluster.get_edge(0).get_longest_wait() / 1ms, 200);
   cluster.get_edge(0).set_outcome_observer({});
+  cluster.finish();
+}
+
+using PartialFaultKnownIssueTest = Scenario;
+
+// A leader checks its link to an edge only once that edge waits. check_progress allows 200 ms.
+TEST_F(PartialFaultKnownIssueTest, FirstPacketLongAfterACutWaitsAtMost200Milliseconds) {
+  Cluster& cluster = start_cluster();
+  cluster.set_sending(false);
+  cluster.run_for(2s);
+  cluster.get_network().block(*wait_for_leader(kFirstPartition).process, *cluster.get_edges()[0],
+                              PacketClass::kUdp, 4s);
+  cluster.run_for(2s);
+  submit_packet(cluster, kUdp, 80);
+  cluster.run_for(210ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(cluster.get_edge(0).get_longest_wait(), 200ms), "200ms");
+  cluster.run_for(790ms);
+  EXPECT_EQ(cluster.get_edge(0).get_longest_wait(), 0s);
   cluster.finish();
 }
 

@@ -355,6 +355,38 @@ TEST_F(UpgradeTest, FailoverFromTheLastInstanceOfABuildTakesAtMostOneSecond) {
   cluster.finish();
 }
 
+TEST_F(UpgradeTest, FailoverBetweenBuildsInOneDomainTakesAtMostOneSecond) {
+  settings.store_count = settings.replica_count = 1;
+  Cluster& cluster = start_with_standby_of_new_build();
+  EXPECT_LE(cut_active_instance(cluster, cluster.get_stores()), 1s);
+  cluster.finish();
+}
+
+TEST_F(UpgradeTest, FurtherStandInStartsIfEveryInstanceOfABuildIsCutOff) {
+  settings.function_types = {"digest"};
+  settings.instance_count = 3;
+  Cluster& cluster = start_cluster();
+  const Process* active = &get_active_instance(0);
+  const std::vector<Process*> instances = cluster.get_instances();
+  const std::size_t other_index = instances[0] == active ? 1 : 0;
+  cluster.start_instance_of_build(other_index, kNewBuild);
+  cluster.run_for(100ms);
+  cluster.wait_for_convergence();
+  ASSERT_NE(get_partition_report(0).segments[0].build, kNewBuild);
+  withhold_commits(100ms);
+  cluster.run_for(50ms);
+  for (const Process* instance : cluster.get_instances()) {
+    if (instance == cluster.get_instances()[other_index]) continue;
+    for (const Process* store : cluster.get_stores())
+      cluster.get_network().block(*store, *instance, PacketClass::kAll, 10s);
+  }
+  for (int step = 0; step < 300; ++step) {
+    cluster.run_for(20ms);
+    ASSERT_LE(cluster.get_edge(0).get_longest_wait(), 3s) << step;
+  }
+  cluster.finish();
+}
+
 TEST_F(UpgradeTest, FailoverOfFourSegmentsFromTheirLastInstancesTakesAtMostOneSecond) {
   settings.function_types.assign(4, "digest");
   Cluster& cluster = start_cluster();
