@@ -66,8 +66,8 @@ They show neither the fault nor a gain.
 
 With the first version, 414 hosts, 405 partitions, four shards and **one** gateway, six seeds gave 470, 565, 805, 895, 1,280 and 1,980 ms. In the last two, the gateway lost its links to over a hundred
 leaders whose followers still reached them. Those leaders share the gateway's [budget of heartbeats](control-traffic-budget.md), and one that has learnt a long interval needs seconds
-for its verdict. `GatewayCutKnownIssueTest` shows that. Repeating an unanswered heartbeat at once would, on paper, still take 1.3 s, and could quadruple the load of a gateway that is only
-overloaded. The next step is to relay an edge's frames too. The benchmark's generators have five leaders each, and are not affected.
+for its verdict. Repeating an unanswered heartbeat at once would, on paper, still take 1.3 s, and could quadruple the load of a gateway that is only
+overloaded. [Checks that follow the gateway's notices](bugs/gateway-cut-of-many-leaders.md) have since fixed it. The benchmark's generators have five leaders each, and are not affected.
 
 A wrong guess: three earlier runs of that size took 2 to 3.8 s. Their cut began while the new gateway was still locating its 405 leaders.
 

@@ -9,4 +9,8 @@
 **Experiment.** With the lead capped at 2 ms, and [fewer handovers](slow-gateway-handovers.md), the commit took 2.4 and 6.4 ms, and the median delay fell from 48 to 32 ms. The two changes were not measured apart.
 The cap is no fix: an edge's steady time could step back, which costs a rate limiter tokens. A lead for each edge would confine the delay to that edge's batches.
 
+A date cannot exceed its stamp, so the leader would have to hold that edge's frames before it stamps them, also across a full window. That was not built.
+
+**Test.** `CommitDelayKnownIssueTest`: one edge has sent a packet during a congestion, and after a failover the other edge's packets wait.
+
 **To reproduce,** run [this command](slow-gateway-backlog.md). Each outcome carries its batch's `BatchDelays`; compare `kCommit` with `kStamp`.

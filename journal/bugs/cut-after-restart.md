@@ -7,6 +7,8 @@ With the cut first, the median gateway's longest delay was 1.0 and 1.4 s.
 
 **Probable cause.** The restarted replicas had not caught up, so they could not vote, which is the safe side. The balancer had given that host more than its three groups. The time of the catch-up was not measured.
 
+**Not reproduced in the simulator.** With 42 hosts, with and without disks, every group was redundant again before the host restarted, and stayed so for 16 s. Its state is small, so the suspect is still the transfer of a large one.
+
 **To reproduce,** on each of the 60 machines, with its own `--role` and `--index`; it was not tried on one machine:
 
 ```sh

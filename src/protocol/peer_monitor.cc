@@ -30,6 +30,8 @@ constexpr int kStreamTimeoutFactor = 8;
 // Datagrams are blocked if this many heartbeats in a row are answered only on the stream.
 constexpr std::uint64_t kMaxLostHeartbeatCount = 5;
 constexpr std::size_t kMaxCountedPingCount = 64;
+constexpr int kCheckPingCount = 3;
+constexpr int kMaxAnswerDelayFactor = 4;  // Of Timeouts::failure_timeout.
 // A gap between pongs that nearly reached the timeout predicts one that exceeds it. Every timeout
 // is therefore at least this multiple of the longest recent gap below Timeouts::failure_timeout.
 constexpr int kJitterFactor = 2;
@@ -118,6 +120,25 @@ bool PeerMonitor::verify(const PeerLink& link) {
          now_ - peer.last_pong < peer.stride * timeouts_.failure_timeout;
 }
 
+void PeerMonitor::start_check(const PeerLink& link) {
+  Peer& peer = use_peer(link);
+  if (peer.check) return;
+  peer.check = {now_, heartbeat_count_ + 1};
+  peer.is_heartbeat_due = true;
+}
+
+bool PeerMonitor::verify_since(const PeerLink& link, MonotonicTime time) {
+  if (use_peer(link).checked_time >= time) return true;
+  start_check(link);
+  return false;
+}
+
+std::optional<MonotonicTime> PeerMonitor::find_failure_time(const NodeId& peer) const {
+  const auto found = peers_.find(peer.incarnation);
+  if (found == peers_.end() || !found->second.get_fault()) return std::nullopt;
+  return found->second.healthy_time;
+}
+
 bool PeerMonitor::has_answered_after(const NodeId& peer_id, std::uint64_t heartbeat_count) {
   Peer& peer = use_peer({peer_id});
   peer.has_response = false;
@@ -198,6 +219,8 @@ void PeerMonitor::handle_pong(const Pong& pong, MonotonicTime now) {
   peer->datagram_heartbeat = heartbeat;
   std::erase_if(peer->unanswered_heartbeats, [&](std::uint64_t sent) { return sent <= heartbeat; });
   peer->are_datagrams_blocked = false;
+  if (peer->check && heartbeat >= peer->check->first_heartbeat)
+    peer->checked_time = std::exchange(peer->check, std::nullopt)->start_time;
   record_answer(*peer, heartbeat, now);
 }
 
@@ -387,16 +410,40 @@ void PeerMonitor::poll_peer(Peer& peer, Duration local_stall) {
                                                                           get_jitter_timeout()))
                            : max_timeout;
   check_silence(peer);
+  if (peer.check && peer.stride > get_load_stride(peer)) poll_check(peer, timeout);
   if (!peer.get_fault()) peer.healthy_time = now_;
   const bool omits_heartbeat = can_omit_heartbeat(peer);
   peer.has_response = false;
-  if (omits_heartbeat || heartbeat_count_ < peer.pinged_heartbeat + peer.stride) return;
+  if (!std::exchange(peer.is_heartbeat_due, false) &&
+      (omits_heartbeat || heartbeat_count_ < peer.pinged_heartbeat + peer.stride)) {
+    return;
+  }
   peer.pinged_heartbeat = heartbeat_count_;
   if (peer.unanswered_heartbeats.size() < kMaxCountedPingCount)
     peer.unanswered_heartbeats.push_back(heartbeat_count_);
   send_ping(peer);
   peer.queueing.record_heartbeat(heartbeat_count_, now_);
   if (peer.stream) poll_stream(peer);
+}
+
+Duration PeerMonitor::get_answer_delay(const Peer& peer) const {
+  return std::clamp<Duration>(peer.queueing.get_last_delay(), 0s,
+                              kMaxAnswerDelayFactor * timeouts_.failure_timeout);
+}
+
+// It counts heartbeats, since this node's own stalls say nothing about the peer. Each repetition
+// after the first doubles the age of the check, so a pause of the peer causes only a few.
+void PeerMonitor::poll_check(Peer& peer, Duration timeout) {
+  const std::uint64_t first_heartbeat = peer.check->first_heartbeat;
+  if (peer.pinged_heartbeat < first_heartbeat) return;
+  const Duration interval = std::max(timeout / 2, get_answer_delay(peer));
+  const auto stride = static_cast<std::uint64_t>(1 + (interval - 1us) / get_period());
+  peer.is_heartbeat_due |= heartbeat_count_ - peer.pinged_heartbeat >=
+                           std::max(stride, peer.pinged_heartbeat - first_heartbeat);
+  if (heartbeat_count_ - first_heartbeat >= kCheckPingCount * stride &&
+      now_ - peer.last_answer >= kCheckPingCount * interval) {
+    peer.is_silent = peer.has_timed_out = true;
+  }
 }
 
 // A link in any doubt gets every heartbeat, and every link gets those that probe its connection.

@@ -55,6 +55,19 @@ class PeerMonitor {
   // Returns whether `link` is usable, and has just proved it. Ask again until it has.
   bool verify(const PeerLink& link);
 
+  // The interval that a client names delays the verdict on its link. A *check* is a heartbeat that
+  // does not wait for that interval. It is repeated with a backoff, and the peer is silent if three
+  // get no answer. This has no effect while a check is pending.
+  void start_check(const PeerLink& link);
+  // Returns whether a check that began after `time` has an answer, and otherwise starts one.
+  bool verify_since(const PeerLink& link, MonotonicTime time);
+  // Sends `link` the next heartbeat, whatever its stride.
+  void request_heartbeat(const PeerLink& link) { use_peer(link).is_heartbeat_due = true; }
+  // Returns when the link to `peer` last had no fault, or nothing if it has none.
+  std::optional<MonotonicTime> find_failure_time(const NodeId& peer) const;
+  // Returns how long the last measured heartbeat waited in queues, up to a few timeouts.
+  Duration get_answer_delay(const PeerLink& link) { return get_answer_delay(use_peer(link)); }
+
   // Returns what the last answer of `peer` said.
   Slowdown get_slowdown(const NodeId& peer) { return use_peer({peer}).slowdown; }
   // Returns the mean descheduled share of this node and the peers of its streams, over seconds.
@@ -95,6 +108,11 @@ class PeerMonitor {
   MonotonicTime poll(MonotonicTime now);
 
  private:
+  struct LinkCheck {
+    MonotonicTime start_time;
+    std::uint64_t first_heartbeat = 0;
+  };
+
   struct Peer {
     NodeId id;
     bool is_silent = false;
@@ -102,6 +120,7 @@ class PeerMonitor {
     bool are_datagrams_blocked = false;
     bool awaits_extra_answer = false;
     bool is_lossy = false;
+    bool is_heartbeat_due = false;
     bool has_response = false;  // Since the last heartbeat.
     int stride = 1;  // It gets one heartbeat in this many, and its timeouts are that much longer.
     int min_stride = 1;           // From the interval that it has named.
@@ -124,6 +143,8 @@ class PeerMonitor {
     MonotonicTime last_return;   // From a timeout.
     MonotonicTime last_reset;    // Of the connection.
     MonotonicTime healthy_time;  // When it last had no fault.
+    MonotonicTime checked_time;  // The start of the last check that it has answered.
+    std::optional<LinkCheck> check;
     std::optional<StreamMonitor> stream;
     std::uint64_t pinged_heartbeat = 0;
     std::deque<std::uint64_t> unanswered_heartbeats;  // The oldest of those that it was sent.
@@ -151,6 +172,8 @@ class PeerMonitor {
   Duration get_period() const;
   int get_load_stride(const Peer& peer) const;
   void poll_peer(Peer& peer, Duration local_stall);
+  Duration get_answer_delay(const Peer& peer) const;
+  void poll_check(Peer& peer, Duration timeout);
   bool can_omit_heartbeat(const Peer& peer) const;
   void check_silence(Peer& peer);
   void send_ping(const Peer& peer);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -13,6 +14,8 @@ namespace chainkeeper {
 struct LinkQuery {
   static constexpr MessageType kType = MessageType::kLinkQuery;
   std::vector<PeerLink> links;
+  // How long ago some of `links` failed at the sender. Only a later heartbeat verifies those.
+  AddedField<8, std::map<PeerLink, Duration>> failure_ages;
 };
 
 struct LinkAnswer {
@@ -22,7 +25,8 @@ struct LinkAnswer {
 };
 
 // `version` is that of the cluster. Throws DecodeError.
-LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query, ProtocolVersion version);
+LinkAnswer answer_link_query(PeerMonitor& peers, const LinkQuery& query, ProtocolVersion version,
+                             MonotonicTime now);
 
 // What the PeerMonitor of other nodes says. One query to a store node serves all groups,
 // and none is sent while nobody asks.
@@ -32,8 +36,10 @@ class RemoteLinks {
   explicit RemoteLinks(Transport& transport, Duration lifetime = 200ms)
       : transport_(transport), lifetime_(lifetime) {}
 
-  // Returns whether `store` has just verified its `link`. Ask again until it has.
-  bool verify(const NodeId& store, const PeerLink& link, MonotonicTime now);
+  // Returns whether `store` has just verified its `link`. Ask again until it has. With a
+  // `failure_time`, which requires protocol 8, it must use a heartbeat that it sent after that.
+  bool verify(const NodeId& store, const PeerLink& link, MonotonicTime now,
+              std::optional<MonotonicTime> failure_time = std::nullopt);
   // Requires that `verify` has just returned true.
   LinkLoss get_loss(const NodeId& store, const PeerLink& link) const;
 
@@ -41,8 +47,13 @@ class RemoteLinks {
   void poll(MonotonicTime now);
 
  private:
+  struct Request {
+    MonotonicTime time;
+    std::optional<MonotonicTime> failure_time;
+  };
+
   struct RemoteStore {
-    std::map<PeerLink, MonotonicTime> request_times;
+    std::map<PeerLink, Request> requests;
     LinkAnswer answer;
     MonotonicTime answer_time;
   };

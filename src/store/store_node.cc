@@ -280,7 +280,8 @@ bool StoreNode::handle_link_message(const NodeId& from, ByteView message) {
              message,
              [&](const LinkQuery& query) {
                store_.transport.send_message(
-                   from, answer_link_query(store_.peers, query, store_.layout.protocol_version));
+                   from, answer_link_query(store_.peers, query, store_.layout.protocol_version,
+                                           store_.now));
              },
              [&](LinkAnswer answer) {
                store_.remote_links.handle_answer(from, std::move(answer), store_.now);

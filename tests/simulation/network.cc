@@ -347,6 +347,7 @@ void Network::heal() {
     process->is_output_discarded_ = !process->is_alive();
     process->resume_time_ = {};
     process->max_input_delay_ = kDefaultMaxInputDelay;
+    process->receive_delay_ = {};
     process->byte_duration_ = process->packet_duration_ = process->input_cost_ = {};
     process->wake();
   }
@@ -404,7 +405,8 @@ void Network::schedule_arrival(const Envelope& envelope, Link& link) {
   const Duration send_time =
       is_datagram ? scheduler_.get_time() : envelope.from->enqueue_message(envelope.bytes.size());
   Duration time = std::max(send_time, is_datagram ? Duration{} : link.hold_end) +
-                  conditions_.latency + random_.draw_between(0us, conditions_.jitter);
+                  conditions_.latency + envelope.to->receive_delay_ +
+                  random_.draw_between(0us, conditions_.jitter);
   Duration& last_time = is_datagram ? link.last_datagram_time : link.last_message_time;
   if (random_.draw_chance(conditions_.reorder_probability)) {
     time += random_.draw_between(0us, conditions_.max_reorder_delay);

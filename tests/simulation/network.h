@@ -127,6 +127,8 @@ class Process final : public Transport {
   void throttle(Duration pause_duration, Duration period, Duration duration);
   // Makes the process wait up to `delay` before it handles input, as an overloaded one does.
   void set_max_input_delay(Duration delay) { max_input_delay_ = delay; }
+  // Makes all input arrive this much later, as behind a standing queue.
+  void set_receive_delay(Duration delay) { receive_delay_ = delay; }
   // Makes the process's messages to all peers share one queue of this rate. Datagrams bypass it.
   void limit_send_rate(int mbits_per_second) { byte_duration_ = Duration{8us} / mbits_per_second; }
   // Makes all input share one link of this rate, with a burst of 50 ms and a queue of 200 ms. A
@@ -173,6 +175,7 @@ class Process final : public Transport {
   Duration resume_time_{};
   Duration iteration_time_{};
   Duration max_input_delay_ = kDefaultMaxInputDelay;
+  Duration receive_delay_{};
   Duration byte_duration_{};
   Duration send_queue_end_time_{};
   Duration packet_duration_{};

@@ -37,6 +37,8 @@ bool LeaderSelector::record_waiting_client(const PeerLink& link) {
   if (client == nullptr) return true;
   has_new_wait_ |= store_.now >= client->wait_end;
   client->wait_end = store_.now + kClientWaitLifetime;
+  // The budget of the client's notices also bounds these.
+  if (raft_.is_leader() && uses_checks(link)) store_.peers.start_check(link);
   if (store_.now < client->news_time + kClientWaitLifetime / 2) return false;
   client->news_time = store_.now;
   return true;
@@ -111,7 +113,7 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     }
     raft_.transfer_leadership(std::exchange(transfer_request_, std::nullopt)->target, now,
                               faster_voter ? kSlowTransferTimeout : 0s);
-  } else if (now - best_time_ >= kHandoverDelay) {
+  } else if (confirm_impaired_links()) {
     spdlog::warn("handing {} over to {}, because the link to {} {}",
                  store_.layout.format_group(group_), to_string(*successor),
                  to_string(impaired_links_.front().peer),
@@ -119,6 +121,24 @@ void LeaderSelector::poll(PartitionLeader* leader) {
     best_time_ = now;
     raft_.transfer_leadership(*successor, now);
   }
+}
+
+// A follower has had the better links since `best_time_`. Returns whether the heartbeats that this
+// node has sent since then have had time for their answers.
+bool LeaderSelector::confirm_impaired_links() {
+  Duration answer_delay{};
+  for (const PeerLink& link : missing_links_) {
+    if (!uses_checks(link)) continue;
+    store_.peers.request_heartbeat(link);
+    answer_delay = std::max(answer_delay, store_.peers.get_answer_delay(link));
+  }
+  return store_.now - best_time_ >= kHandoverDelay + answer_delay;
+}
+
+// A check's verdict is early, and is safe only with followers that answer for its time.
+bool LeaderSelector::uses_checks(const PeerLink& link) const {
+  return link.channel == Channel::kDatagrams &&
+         store_.layout.protocol_version >= decltype(LinkQuery::failure_ages)::kAddedVersion;
 }
 
 void LeaderSelector::fill_report(const PartitionState* partition, ReplicaReport& report) const {
@@ -213,9 +233,14 @@ LeaderSelector::LinkQuality LeaderSelector::rate_own_link(const PeerLink& link) 
 }
 
 // A link in doubt counts as failed. It is better than a lossy one only once that is measured.
+// An edge answers heartbeats in order, however late. So a follower's link is better than a failed
+// one only if the edge has answered a heartbeat that the follower sent after that failure.
 LeaderSelector::LinkQuality LeaderSelector::rate_remote_link(const NodeId& voter,
                                                              const PeerLink& link) const {
-  if (!store_.remote_links.verify(voter, link, store_.now)) return LinkQuality::kFailed;
+  const std::optional<MonotonicTime> failure_time =
+      uses_checks(link) ? store_.peers.find_failure_time(link.peer) : std::nullopt;
+  if (!store_.remote_links.verify(voter, link, store_.now, failure_time))
+    return LinkQuality::kFailed;
   const LinkLoss loss = store_.remote_links.get_loss(voter, link);
   const bool is_lossy =
       loss == LinkLoss::kHeavy ||

@@ -69,6 +69,8 @@ class LeaderSelector {
   std::set<PeerLink> list_clients(const PartitionState* partition) const;
   void verify_instance_links(const InstanceAssignment& assignment);
   void update_impaired_links();
+  bool confirm_impaired_links();
+  bool uses_checks(const PeerLink& link) const;
   LinkQuality rate_own_link(const PeerLink& link) const;
   LinkQuality rate_remote_link(const NodeId& voter, const PeerLink& link) const;
   void prepare_handover(const PartitionState* partition);

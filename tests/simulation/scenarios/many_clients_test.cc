@@ -225,20 +225,53 @@ TEST_F(ManyClientsTest, ProbesOfASilentShardStayWithinTheirBudget) {
   cluster.finish();
 }
 
-using GatewayCutKnownIssueTest = ManyClientsTest;
+class ManyLeadersTest : public ManyClientsTest {
+ protected:
+  // After any wait, the leaders share the gateway's budget of heartbeats for some seconds. Returns
+  // milliseconds.
+  std::int64_t measure_cut_of_a_hundred_leaders() {
+    Cluster& cluster = start_limited_cluster(/*host_count=*/300);
+    measure_longest_wait(cluster, 2s);
+    drop_if<EgressHeader>([](const Envelope&, const EgressHeader&) { return true; });
+    measure_longest_wait(cluster, 2s);
+    cluster.get_network().set_filter({});
+    cluster.wait_until("the outcomes",
+                       [&] { return cluster.get_edge(0).get_longest_wait() == 0s; });
+    for (std::size_t index = 0; index < cluster.get_stores().size(); index += 3)
+      cut_links(cluster, cluster.get_edges(), {cluster.get_stores()[index]});
+    return measure_longest_wait(cluster, 2500ms);
+  }
 
-// After any wait, the leaders share the gateway's budget of heartbeats for some seconds.
-TEST_F(GatewayCutKnownIssueTest, HundredsOfLeadersAvoidAFailedLinkWithinASecond) {
+  Term sum_terms() {
+    Term sum = 0;
+    for (int partition = 0; partition < settings.partition_count; ++partition)
+      sum += wait_for_leader(GroupId::for_partition(partition)).report.term;
+    return sum;
+  }
+};
+
+TEST_F(ManyLeadersTest, HundredsOfLeadersAvoidAFailedLinkWithinASecond) {
+  settings.instance_count = 12;
+  EXPECT_LT(measure_cut_of_a_hundred_leaders(), kMaxWaitMilliseconds);
+}
+
+// The gateway answers every node equally late, so no follower is better than its leader.
+TEST_F(ManyLeadersTest, SlowGatewayCausesNoHandover) {
+  settings.instance_count = 12;
+  Cluster& cluster = start_limited_cluster(/*host_count=*/90);
+  cluster.wait_for_convergence();
+  const Term term_sum = sum_terms();
+  cluster.get_edges()[0]->set_receive_delay(400ms);
+  EXPECT_GE(measure_longest_wait(cluster, 4s), 400);
+  EXPECT_EQ(sum_terms(), term_sum);
+}
+
+using GatewayCutKnownIssueTest = ManyLeadersTest;
+
+// Heartbeats take four fifths of each instance's link, and the followers' verifications fill it.
+TEST_F(GatewayCutKnownIssueTest, HundredsOfLeadersOfSixInstancesAvoidAFailedLinkWithinASecond) {
   settings.instance_count = 6;
-  Cluster& cluster = start_limited_cluster(/*host_count=*/300);
-  measure_longest_wait(cluster, 2s);
-  drop_if<EgressHeader>([](const Envelope&, const EgressHeader&) { return true; });
-  measure_longest_wait(cluster, 2s);
-  cluster.get_network().set_filter({});
-  cluster.wait_until("the outcomes", [&] { return cluster.get_edge(0).get_longest_wait() == 0s; });
-  for (std::size_t index = 0; index < cluster.get_stores().size(); index += 3)
-    cut_links(cluster, cluster.get_edges(), {cluster.get_stores()[index]});
-  const std::int64_t wait = measure_longest_wait(cluster, 2500ms);
+  const std::int64_t wait = measure_cut_of_a_hundred_leaders();
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(wait, kMaxWaitMilliseconds), "kMaxWaitMilliseconds");
 }
 

@@ -2,6 +2,7 @@
 #include <map>
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "chainkeeper/packet_builder.h"
 #include "packet/parser.h"
@@ -263,6 +264,28 @@ TEST_F(ClusterProgressTest, ContinuedOffsetOfACongestedEdgeDelaysCommitsUntilItH
   send_tracked_packets(40s, 500ms);
   check_steady_times(first_exact_index, kMaxRoundingLoss);
   EXPECT_LT(log.packets.back().departure_time - log.packets.back().arrival_time, 2ms);
+  cluster->finish();
+}
+
+using CommitDelayKnownIssueTest = ClusterProgressTest;
+
+// Only the first edge has sent a packet during the congestion, so only its offset needs a lead.
+TEST_F(CommitDelayKnownIssueTest, OffsetOfACongestedEdgeDelaysNoOtherEdge) {
+  settings.partition_count = 1;
+  start_idle_cluster();
+  send_tracked_packets(100ms, 10ms);
+  Duration& latency = cluster->get_network().get_conditions().latency;
+  const Duration short_latency = std::exchange(latency, 8ms);
+  cluster->run_for(25s);
+  send_tracked_packet(0);
+  cluster->run_for(200ms);
+  kill_leader();
+  latency = short_latency;
+  send_tracked_packets(2s, 100ms);
+  send_tracked_packet(1);
+  cluster->run_for(1s);
+  const Duration delay = log.packets.back().departure_time - log.packets.back().arrival_time;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(delay, 2ms), "2ms");
   cluster->finish();
 }
 
