@@ -7,7 +7,7 @@
 **Cause.** The NAT releases only the leases of its state. Those of the lost history are only in the archive.
 
 **Fix.** At a `partition_recovered` line, and before the first events of a cluster from an outdated set, the sender reads the undone events, and sends a release for each lease that they leave open.
-An event belongs to the first rollback that undoes it, so a lease ends once. After an empty restart, the daily `held_nat_block` bounds the search to 25 hours.
+A rollback also sees the releases of earlier ones, so a lease ends once. After an empty restart, the daily `held_nat_block` bounds the search to 25 hours.
 The lines depend only on the archive, so the cursor keeps no new state, and a repeat equals its original. Writing them into the archive would have changed what look-ups read.
 
 **Test.** `LostLeasesTest`.

@@ -11,3 +11,9 @@
 **Test.** `LostLeasesTest.AnotherNumberOfPartitionsEndsEveryLeaseOnce`. The finder's script passes.
 
 **Cost.** The export first reads the saved cluster's last 25 hours.
+
+## The restore of an earlier backup
+
+An independent model-run test of this fix restored a backup from before a repartition, or before an empty `recover`. The revived leases had no allocation, and those of the removed partitions no release.
+Each event had belonged only to the first rollback that undid it. Now every rollback sees all that the receiver got since its state, also the records of earlier rollbacks, and the search widens to cover those.
+The test is `BackupUndoesAnEmptyRecoveryAndMorePartitions`.

@@ -113,6 +113,9 @@ struct ClusterSpec {
   AddedField<8, std::vector<Token>> api_tokens;
   // For each group that restarts from its disks, the voters of the source. See restart_source.h.
   AddedField<8, std::map<GroupId, std::vector<NodeId>>> restart_sources;
+  // It was taken from a store node while etcd had none, as in a planned stop, and no controller has
+  // since seen a quorum of every group. It may then lack the pause of a saved set.
+  AddedField<8, bool> is_unconfirmed_copy;
 
   // Returns the layouts with which instances load `version`.
   TableLayouts get_table_layouts(ConfigVersion version) const;

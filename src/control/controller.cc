@@ -390,7 +390,12 @@ bool Controller::review_spec(MonotonicTime now) {
     is_spec_confirmed_ = false;
     has_started_epoch_ = false;
     base_revision_.reset();
-    save_spec(*replacement);
+    ClusterSpec next = *replacement;
+    next.is_unconfirmed_copy.value =
+        next.layout.protocol_version >= decltype(next.is_unconfirmed_copy)::kAddedVersion &&
+        (!spec_ || spec_->layout.cluster_id != next.layout.cluster_id ||
+         spec_->is_unconfirmed_copy.value);
+    save_spec(std::move(next));
   }
   return is_current;
 }
@@ -413,6 +418,7 @@ bool Controller::confirm_spec(const ClusterView& view, MonotonicTime now) {
     confirmation_deadline_ = now + options_.restart_timeout;
     ClusterSpec next = view.spec;
     next.revision = get_first_revision(get_epoch(next.revision) + 1);
+    next.is_unconfirmed_copy.value = false;
     save_spec(std::move(next));
     return true;
   }
@@ -507,7 +513,8 @@ bool Controller::publish_spec(const ClusterView& view) {
 void Controller::restart_groups(const ClusterView& view, MonotonicTime now) {
   if (unsaved_spec_ || is_spec_only_for_recovery_) return;
   const bool restarts_provisionally =
-      view.is_spec_provisional && confirmation_deadline_ && now >= *confirmation_deadline_ &&
+      view.is_spec_provisional && !view.spec.is_unconfirmed_copy.value && confirmation_deadline_ &&
+      now >= *confirmation_deadline_ &&
       view.spec.layout.protocol_version >=
           decltype(RecoverGroup::requires_stored_config)::kAddedVersion;
   std::optional<ClusterSpec> next;

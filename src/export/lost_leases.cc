@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <optional>
+#include <ranges>
+#include <set>
 
 #include <spdlog/spdlog.h>
 #include <nlohmann/json.hpp>
@@ -75,7 +77,20 @@ std::vector<ArchivedFile> list_archived_files(const std::filesystem::path& root)
   return files;
 }
 
-std::vector<Rollback> parse_restores(const ArchivedFile& file) {
+// Returns that of the cluster that ran before the one of `file`.
+std::size_t find_previous_partition_count(const ArchivedFile& file,
+                                          const std::vector<ArchivedFile>& files) {
+  const Time restore_time = parse_time_field(file.header, "restored_at");
+  std::pair<Time, std::size_t> latest;
+  for (const ArchivedFile& other : files) {
+    if (other.cluster_id != file.cluster_id && other.header_time < restore_time)
+      latest = std::max(latest, {other.header_time, other.header.value("partitions", 0U)});
+  }
+  return latest.second;
+}
+
+std::vector<Rollback> parse_restores(const ArchivedFile& file,
+                                     const std::vector<ArchivedFile>& files) {
   std::vector<Rollback> restores;
   if (!file.header.contains("saved_partitions")) return restores;
   const Json& partitions = file.header.at("saved_partitions");
@@ -93,6 +108,13 @@ std::vector<Rollback> parse_restores(const ArchivedFile& file) {
          .kept_generation = saved.at("generation"),
          .kept_time = parse_time_field(saved, "time")});
   }
+  // The set has no state of any further partition.
+  for (const std::size_t count = find_previous_partition_count(file, files);
+       restores.size() < count;) {
+    restores.push_back({.cluster_id = file.cluster_id,
+                        .partition = static_cast<std::uint32_t>(restores.size()),
+                        .timestamp = file.header.at("restored_at")});
+  }
   return restores;
 }
 
@@ -106,7 +128,21 @@ std::string format_inverse(const Rollback& rollback, const LeaseChange& change) 
                       rollback.sequence, fields);
 }
 
-// Attributes each lease's events to the first rollback that has undone them.
+std::vector<std::string> list_inverses(const UndoneLog& log) {
+  std::vector<std::string> lines;
+  for (const auto& [block, changes] : log.blocks) {
+    const auto& [first, last] = changes;
+    // The state has the lease that `first` has ended. The receiver has that of `last`.
+    const bool has_lease = log.rollback.sequence != 0 && !first.is_open();
+    if (has_lease && last.is_open() && first.subscriber == last.subscriber) continue;
+    if (last.is_open()) lines.push_back(format_inverse(log.rollback, last));
+    if (has_lease) lines.push_back(format_inverse(log.rollback, first));
+  }
+  return lines;
+}
+
+// Invariant: each log has every record that the receiver got between its start and its end, also
+// the inverses of earlier logs.
 class RollbackScanner {
  public:
   RollbackScanner(std::vector<ArchivedFile> files, const Rollback& rollback)
@@ -118,11 +154,19 @@ class RollbackScanner {
     window_ = {find_first_needed_time(rollback) - kRollbackMargin,
                parse_time(rollback.timestamp) + kRollbackMargin};
     add_rollback(rollback);
+    std::set<std::string> cluster_ids;
     for (const ArchivedFile& file : files_) {
-      for (const Rollback& restore : parse_restores(file)) add_rollback(restore);
+      if (!file.header.contains("restored_from") || !cluster_ids.insert(file.cluster_id).second)
+        continue;
+      for (const Rollback& restore : parse_restores(file, files_)) add_rollback(restore);
     }
-    visit_files(&RollbackScanner::read_recoveries);
+    for (bool is_wider = true; is_wider; is_wider = widen_window())
+      visit_files(&RollbackScanner::read_recoveries);
     visit_files(&RollbackScanner::read_leases);
+    for (const UndoneLog& log : logs_ | std::views::values) {
+      for (const std::string& line : list_inverses(log))
+        add_lease_event(log.end, *peek_prefix(line), line);
+    }
   }
 
   // Calls `visit` with each rollback whose events it has read completely, and with its releases.
@@ -133,16 +177,7 @@ class RollbackScanner {
           parse_time(log.rollback.timestamp) >= window_.end) {
         continue;
       }
-      std::vector<std::string> lines;
-      for (const auto& [block, changes] : log.blocks) {
-        const auto& [first, last] = changes;
-        // The state has the lease that `first` has ended. The receiver has that of `last`.
-        const bool has_lease = log.rollback.sequence != 0 && !first.is_open();
-        if (has_lease && last.is_open() && first.subscriber == last.subscriber) continue;
-        if (last.is_open()) lines.push_back(format_inverse(log.rollback, last));
-        if (has_lease) lines.push_back(format_inverse(log.rollback, first));
-      }
-      visit(log.rollback, std::move(lines));
+      visit(log.rollback, list_inverses(log));
     }
   }
 
@@ -166,6 +201,18 @@ class RollbackScanner {
     }
     return (last_time == Time{} ? parse_time(rollback.timestamp) : last_time) -
            kMaxLeaseEventInterval;
+  }
+
+  // Returns whether the rollbacks within the window need earlier events.
+  bool widen_window() {
+    const Time start = window_.start;
+    for (const UndoneLog& log : logs_ | std::views::values) {
+      const Time time = parse_time(log.rollback.timestamp);
+      if (time >= start && time < window_.end)
+        window_.start =
+            std::min(window_.start, find_first_needed_time(log.rollback) - kRollbackMargin);
+    }
+    return window_.start < start;
   }
 
   void add_rollback(const Rollback& rollback) {
@@ -222,37 +269,40 @@ class RollbackScanner {
 
   // A timer's event has the sequence number of the next record, so only `time` shows whether a
   // state that ends before that record has it.
-  UndoneLog* find_undone_log(std::uint32_t partition, const HistoryPosition& position, Time time,
-                             bool is_release) {
+  std::vector<UndoneLog*> list_undone_logs(std::uint32_t partition, const HistoryPosition& position,
+                                           Time time, bool is_release) {
+    std::vector<UndoneLog*> logs;
     for (auto entry = logs_.upper_bound({partition, position});
          entry != logs_.end() && entry->first.first == partition; ++entry) {
       UndoneLog& log = entry->second;
       const bool is_kept_release =
           is_release && log.rollback.sequence != 0 && time <= log.rollback.kept_time;
-      if (is_kept_release ? log.start < position : log.start <= position) return &log;
+      if (is_kept_release ? log.start < position : log.start <= position) logs.push_back(&log);
     }
-    return nullptr;
+    return logs;
   }
 
   void add_lease_event(const HistoryPosition& position, const EventPrefix& prefix,
                        std::string_view line) {
     const Time time = parse_time(prefix.timestamp);
     // Most events are not undone, and need no parsing.
-    if (find_undone_log(prefix.partition, position, time, /*is_release=*/false) == nullptr) return;
+    if (time < window_.start ||
+        list_undone_logs(prefix.partition, position, time, /*is_release=*/false).empty())
+      return;
     const Json event = Json::parse(line);
     if (!is_lease_event(event)) return;
     const bool is_open = event.value("action", "") != "release";
-    UndoneLog* log = find_undone_log(prefix.partition, position, time, !is_open);
-    // Any state but an empty one can have a lease whose daily confirmation is undone.
-    if (log == nullptr || (prefix.event_type == kHeldBlockEvent && log->rollback.sequence != 0))
-      return;
     const LeaseChange change{
         {position, time, is_open}, event.at("subscriber_ip"), std::string(line)};
-    auto& [first, last] =
-        log->blocks.try_emplace({event.at("public_ip"), event.at("first_port")}, change, change)
-            .first->second;
-    if (change.order < first.order) first = change;
-    if (change.order > last.order) last = change;
+    for (UndoneLog* log : list_undone_logs(prefix.partition, position, time, !is_open)) {
+      // Any state but an empty one can have a lease whose daily confirmation is undone.
+      if (prefix.event_type == kHeldBlockEvent && log->rollback.sequence != 0) continue;
+      auto& [first, last] =
+          log->blocks.try_emplace({event.at("public_ip"), event.at("first_port")}, change, change)
+              .first->second;
+      if (change.order < first.order) first = change;
+      if (change.order > last.order) last = change;
+    }
   }
 
   std::vector<ArchivedFile> files_;
@@ -280,9 +330,10 @@ Rollback parse_recovery(const std::string& cluster_id, std::string_view line) {
 }
 
 std::vector<Rollback> LostLeases::list_restores(const std::string& cluster_id) const {
-  for (const ArchivedFile& file : list_archived_files(directory_)) {
+  const std::vector<ArchivedFile> files = list_archived_files(directory_);
+  for (const ArchivedFile& file : files) {
     if (file.cluster_id == cluster_id && file.header.contains("restored_from"))
-      return parse_restores(file);
+      return parse_restores(file, files);
   }
   return {};
 }

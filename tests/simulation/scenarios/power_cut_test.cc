@@ -731,6 +731,18 @@ TEST_F(MissingFirstPartitionTest, OtherGroupsRestart) {
   oracle->finish();
 }
 
+// In a planned stop, their description may lack the pause.
+TEST_F(MissingFirstPartitionTest, OtherGroupsWaitIfEtcdIsEmpty) {
+  start_two_replica_sets();
+  cluster->run_for(1s);
+  etcd_write_count = 0;
+  restart_other_replica_set();
+  cluster->run_for(10s);
+  ASSERT_TRUE(cluster->call_controller(StatusRequest{}).status->layout.has_value());
+  EXPECT_FALSE(cluster->find_leader(other_partition).has_value());
+  oracle->finish();
+}
+
 TEST_F(MissingFirstPartitionTest, TheirRestartHidesNoNewerDescription) {
   start_two_replica_sets();
   back_up_etcd();

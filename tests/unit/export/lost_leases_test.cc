@@ -60,8 +60,10 @@ class LostLeasesTest : public testing::Test {
     add_line(partition, format_store_notice(event), EventPosition(end), /*record_count=*/0);
   }
 
-  void restore_cluster(const std::vector<EventPosition>& saved, bool is_outdated) {
-    layout_.restored_cluster_id = layout_.cluster_id++;
+  void restore_cluster(const std::vector<EventPosition>& saved, bool is_outdated,
+                       std::optional<std::uint64_t> saved_cluster_id = {}) {
+    layout_.restored_cluster_id = saved_cluster_id.value_or(layout_.cluster_id);
+    ++layout_.cluster_id;
     layout_.restore_point = {};
     layout_.restore_point.wall_time = now_;
     layout_.restore_point.is_outdated = is_outdated;
@@ -213,6 +215,28 @@ TEST_F(LostLeasesTest, RepeatedReleaseEndsARevivedLease) {
       read_text_file(get_plain_path(directory_.get_path(), archive_->get_open_file().number),
                      /*max_byte_count=*/65'536),
       testing::HasSubstr("repeated_nat_block"));
+}
+
+TEST_F(LostLeasesTest, BackupUndoesAnEmptyRecoveryAndMorePartitions) {
+  layout_.partition_count = 1;
+  restore_cluster({ends_[0]}, /*is_outdated=*/false);
+  add_lease("allocate", 1, 1001);
+  now_ += std::chrono::hours(2);
+  add_lease("allocate", 2, 1002);
+  const std::vector<EventPosition> backup{ends_[0]};
+  const std::uint64_t backup_cluster_id = layout_.cluster_id;
+  add_lease("allocate", 3, 1003);
+  add_recovery({});
+  add_lease("allocate", 4, 1001);
+  layout_.partition_count = 2;
+  restore_cluster({ends_[0]}, /*is_outdated=*/false);
+  add_lease("allocate", 5, 1005, /*partition=*/1);
+  read_export();
+
+  layout_.partition_count = 1;
+  restore_cluster(backup, /*is_outdated=*/true, backup_cluster_id);
+  add_lease("allocate", 6, 1006);
+  expect_export({"allocate 1 1001", "allocate 2 1002", "release 5 1005", "allocate 6 1006"});
 }
 
 TEST_F(LostLeasesTest, AnotherNumberOfPartitionsEndsEveryLeaseOnce) {
