@@ -22,7 +22,7 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `status_of_cut_controller` | `AStoreNodeThatOnlyAGatewayHearsIsUnreported` | **Weaker.** The test injects the gateway's report, so nothing checks that a gateway sends it |
 | `survives_underestimates_uneven_load` | `NodeRegistryLoadTest`, `StatusJsonTest` | **Weaker.** They inject the times and the shares, so nothing checks that an instance measures them |
 | `lossy_gateway_link_keeps_leader` | `LossyGatewayTest` | **Weaker.** It has 40 to 80% in both directions, but not 90% in one |
-| `fragments_two_gateways` | `test_later_fragment_waits_for_the_paused_gateway_of_the_first`, `EarlyFragmentTest` | **Weaker.** One datagram and a pause, but no cut |
+| `fragments_two_gateways` | The script itself | Restored, because its fix was [undone](bugs/retried-fragment-reaches-other-subscriber.md) |
 | `top_misses_blocked_flows` | `api_test`, ranking | **Weaker.** It checks the rank, not the rate |
 | `api_reads_old_chain_without_controller` | `test_read_without_a_controller_follows_the_last_reload` | Covered, with an added function but no added prefix |
 | `shared_plan_name_drops_pool` | `test_plan_keeps_its_pool_when_an_added_limiter_with_its_name_assigns_another` | Covered, also for a plan of 0.2.0 |

@@ -48,30 +48,10 @@ FragmentOrderer::SubscriberKey FragmentOrderer::get_subscriber_key(const Datagra
   return {get_host_key(key.local_address), key.direction};
 }
 
-FragmentOrderer::DatagramKey FragmentOrderer::make_datagram_key(const Packet& fragment) {
-  return {fragment.flow.local_address, fragment.flow.remote_address, fragment.ip_id,
-          fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0}, fragment.direction};
-}
-
-bool FragmentOrderer::has_spare_capacity(ByteView bytes, Direction direction) const {
-  Packet packet;
-  if (parse_packet(bytes, direction, packet) != ParseError::kNone || packet.fragment_offset == 0)
-    return false;
-  const DatagramKey key = make_datagram_key(packet);
-  const auto datagram = datagram_index_.find(key);
-  if (datagram != datagram_index_.end() &&
-      (datagram->second->has_first_fragment ||
-       datagram->second->held_fragments.size() >= limits_.max_fragments_per_datagram)) {
-    return false;
-  }
-  const auto subscriber = subscribers_.find(get_subscriber_key(key));
-  return byte_count_ + bytes.size() <= limits_.max_total_byte_count / 2 &&
-         (subscriber == subscribers_.end() ||
-          subscriber->second.byte_count + bytes.size() <= limits_.max_subscriber_byte_count / 2);
-}
-
 void FragmentOrderer::submit_fragment(const Packet& fragment, ByteView bytes, std::uint64_t tag) {
-  const DatagramKey key = make_datagram_key(fragment);
+  const DatagramKey key{fragment.flow.local_address, fragment.flow.remote_address, fragment.ip_id,
+                        fragment.is_ipv4() ? fragment.protocol : std::uint8_t{0},
+                        fragment.direction};
   Datagram& datagram = find_or_add_datagram(key);
   if (fragment.fragment_offset == 0 || datagram.has_first_fragment) {
     datagram.has_first_fragment = true;

@@ -47,9 +47,6 @@ class FragmentOrderer {
   // Accepts any bytes. The sink receives `tag` with them, at once unless they are held.
   void submit_packet(ByteView bytes, Direction direction, std::uint64_t tag, Duration now);
 
-  // Returns whether submit_packet would hold `bytes`, and use at most half of each byte limit.
-  bool has_spare_capacity(ByteView bytes, Direction direction) const;
-
   // Releases the fragments that have been held for `hold_timeout`.
   void advance_time(Duration now);
 
@@ -110,7 +107,6 @@ class FragmentOrderer {
     std::size_t byte_count = 0;
   };
 
-  static DatagramKey make_datagram_key(const Packet& fragment);
   static SubscriberKey get_subscriber_key(const DatagramKey& key);
 
   void submit_fragment(const Packet& fragment, ByteView bytes, std::uint64_t tag);

@@ -113,7 +113,6 @@ void Forwarder::set_plan(AddressPlan plan, MonotonicTime expiry) {
 }
 
 void Forwarder::stop_holding_packets() {
-  retries_fragments_ = false;
   if (get_first_unplanned_time() != MonotonicTime::max()) ++plan_loss_count_;
   set_plan(plan_, MonotonicTime::max());
 }
@@ -172,19 +171,6 @@ void Forwarder::order_fragment(ByteView bytes, Direction direction) {
       arrival_time_, held_input_starts_.insert(std::min(arrival_time_, input_start_))};
 }
 
-// The first fragment may wait at another gateway. A retry displaces no held fragment, and starts at
-// the fragment's last arrival time, so that the next one is a whole hold later.
-bool Forwarder::try_hold_again(const Outcome& outcome) {
-  const Direction direction = get_direction(outcome.kind);
-  if (!retries_fragments_ || outcome.kind == RecordKind::kHairpinPacket ||
-      !orderer_.has_spare_capacity(outcome.early_fragment, direction) ||
-      !fragment_retries_.try_add_retry(outcome.early_fragment, get_orderer_time())) {
-    return false;
-  }
-  order_fragment(outcome.early_fragment, direction);
-  return true;
-}
-
 void Forwarder::submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag) {
   const auto held = held_fragment_times_.extract(tag);
   if (!held) {
@@ -228,8 +214,6 @@ void Forwarder::drop_unplanned_packet(GatewayDrop reason, MonotonicTime arrival_
 }
 
 void Forwarder::handle_outcome(const Outcome& outcome) {
-  if (!outcome.early_fragment.empty() && try_hold_again(outcome)) [[unlikely]]
-    return;
   if (outcome.verdict == Verdict::kForward && outcome.reentry_partition < plan_.partition_count) {
     // RFC 4787 REQ-9. It enters the receiver's partition, and leaves that on the inside.
     ++counters_.hairpin_count;

@@ -7,7 +7,6 @@
 
 #include "edge/fragment_orderer.h"
 #include "gateway/interfaces.h"
-#include "gateway/retry_limiter.h"
 #include "runtime/outcome.h"
 
 namespace chainkeeper {
@@ -57,7 +56,7 @@ class Forwarder {
   MonotonicTime get_first_unplanned_time() const;
   // Returns how often packets were dropped that a plan, new or unknown, may have accepted.
   std::uint64_t get_plan_loss_count() const { return plan_loss_count_; }
-  // Drops the packets that wait for a plan, and holds no more. Nor does it hold a fragment again.
+  // Drops the packets that wait for a plan, and holds no more.
   void stop_holding_packets();
   void handle_received_packet(Side side, ByteView bytes);
   // For a packet that another forwarder has received and handed off.
@@ -93,7 +92,6 @@ class Forwarder {
   void dispatch_packet(Side side, ByteView bytes);
   bool must_hold_packet(Side side, ByteView bytes) const;
   void order_fragment(ByteView bytes, Direction direction);
-  bool try_hold_again(const Outcome& outcome);
   void submit_fragment(ByteView bytes, Direction direction, std::uint64_t tag);
   void refuse_packet(Side side, ByteView bytes, GatewayDrop reason);
   void drop_unplanned_packet(GatewayDrop reason, MonotonicTime arrival_time);
@@ -122,8 +120,6 @@ class Forwarder {
   PacketHandoff try_hand_off_;
   GatewayCounters& counters_;
   FragmentOrderer orderer_;
-  RetryLimiter fragment_retries_;
-  bool retries_fragments_ = true;
   Duration hold_timeout_;
   std::uint64_t fragment_tag_ = 0;   // Of the last fragment for `orderer_`.
   std::uint64_t submitted_tag_ = 0;  // Of the last one that it did not hold.

@@ -119,18 +119,19 @@ class GatewayLossTest(DeploymentTest):
         self.forward_packet(Packet(UDP, SUBSCRIBER, SERVER))
         return routes
 
-    def test_later_fragment_waits_for_the_paused_gateway_of_the_first(self) -> None:
-        routes = self.start_two_gateways()[::-1]
-        packet = Packet(UDP, SUBSCRIBER, SERVER, payload=bytes(24), identification=7)
+    def test_timed_out_fragment_joins_no_later_datagram_while_a_gateway_is_paused(self) -> None:
+        router, address = self.start_two_gateways()[0]
+        orphan = Packet(UDP, SUBSCRIBER, SERVER, payload=b"A" * 24, identification=7)
         self.pause_processes("gateway")
-        for offset, (router, address) in zip((0, 16), routes):
-            router.sendto(INSIDE_HEADER + encode_fragment(packet, offset, 16), address)
+        router.sendto(INSIDE_HEADER + encode_fragment(orphan, 16, 16), address)
         wait_until(lambda: "unknown_fragment" in self.run_command("status", "--json"),
                    "the NAT refused the later fragment")
+        router.settimeout(TIMEOUT_SECONDS)
+        for offset in 0, 16:
+            fragment = encode_fragment(orphan._replace(payload=b"B" * 24), offset, 16)
+            router.sendto(INSIDE_HEADER + fragment, address)
+            self.assertEqual(router.recv(65536)[-8:], b"B" * 8)
         self.gateway.send_signal(signal.SIGCONT)
-        for offset, (router, _) in zip((0, 16), routes):
-            router.settimeout(10)
-            self.assertEqual(router.recv(65536)[len(INSIDE_HEADER) + 7] * 8, offset)
 
     def test_fragment_without_a_first_one_is_dropped_while_no_gateway_is_late(self) -> None:
         self.start_chain(("nat",))
@@ -138,7 +139,7 @@ class GatewayLossTest(DeploymentTest):
         self.router.sendto(INSIDE_HEADER + encode_fragment(packet, 16, 16), self.gateway_address)
         wait_until(lambda: "unknown_fragment" in json.dumps(self.read_counters()),
                    "the gateway gave up on the fragment")
-        self.assertLess(self.read_counters()["early_fragments"]["timeout"], 30)
+        self.assertEqual(self.read_counters()["early_fragments"]["timeout"], 1)
 
     def test_fragments_of_one_datagram_pass_two_gateways(self) -> None:
         routes = self.start_two_gateways()

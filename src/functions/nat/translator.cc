@@ -93,11 +93,6 @@ void Translator::translate_packet(const Packet& packet, Context& context) {
 
 void Translator::drop_packet(const Packet& packet, DropReason reason, Context& context) {
   if (reason == DropReason::kPrivateDestination && has_listed_local_end(packet)) return;
-  // Until the progress passes the start of the fragment's hold, the first one can still follow.
-  if (reason == DropReason::kUnknownFragment &&
-      context.get_progress().complete_until <= packet.arrival_time - kFragmentHoldTimeout) {
-    return context.drop(reason, DropState::kEarlyFragment);
-  }
   const bool is_unreachable = reason == DropReason::kNoMapping && !packet.is_outbound();
   context.drop(reason, is_unreachable ? DropState::kUnreachable : DropState::kRefused);
   if (is_unreachable && packet.has_ports)
@@ -130,9 +125,8 @@ void Translator::translate_from_ipv6(const Packet& packet, const Prefix& prefix,
   if (const auto known_alias = aliases_.find_host_alias(host)) {
     alias.address = *known_alias;
   } else if (packet.is_icmp_error || packet.fragment_offset != 0) {
-    return drop_packet(view,
-                       packet.is_icmp_error ? DropReason::kNoMapping : DropReason::kUnknownFragment,
-                       context);
+    return context.drop(packet.is_icmp_error ? DropReason::kNoMapping
+                                             : DropReason::kUnknownFragment);
   } else {
     alias = aliases_.insert_host(host, context);
   }

@@ -121,9 +121,13 @@ class Prober:
         gateway=None,
         tcp=None,
         callback=None,
+        fragment_gateways=None,
+        is_reversed=False,
         **fields,
     ):
-        """`tcp` is (flags, sequence, acknowledgement)."""
+        """`tcp` is (flags, sequence, acknowledgement). `fragment_gateways` has one gateway for each
+        fragment.
+        """
         index = next(self.counter)
         addresses = pack_address(source[0]), pack_address(destination[0])
         if tcp:
@@ -148,12 +152,28 @@ class Prober:
             b"".join(addresses) + struct.pack("!HH", protocol, len(body)) + body
         )
         body = body[:offset] + struct.pack("!H", checksum or 0xFFFF) + body[offset + 2:]
-        packets = [
-            (
-                gateway or random.choice(self.testbed.gateways),
-                build_ip_packet(*addresses, protocol, body, index & 0xFFFF),
-            )
-        ]
+        if fragment_gateways:
+            step = (len(body) // len(fragment_gateways) + 8) // 8 * 8
+            packets = [
+                (
+                    name,
+                    build_ip_packet(
+                        *addresses,
+                        protocol,
+                        body[start:start + step],
+                        index & 0xFFFF,
+                        start // 8 | (0x2000 if start + step < len(body) else 0),
+                    ),
+                )
+                for name, start in zip(fragment_gateways, range(0, len(body), step))
+            ][:: -1 if is_reversed else 1]
+        else:
+            packets = [
+                (
+                    gateway or random.choice(self.testbed.gateways),
+                    build_ip_packet(*addresses, protocol, body, index & 0xFFFF),
+                )
+            ]
         probe = self.probes[index] = {
             "index": index,
             "tag": tag,

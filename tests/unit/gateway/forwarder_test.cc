@@ -233,63 +233,6 @@ TEST_F(ForwarderTest, AddsAMissingUdpChecksumBeforeItFragments) {
             load_big_endian16(&expected[kChecksumOffset]));
 }
 
-class EarlyFragmentTest : public ForwarderTest {
- protected:
-  static std::vector<PacketBytes> build_fragments(std::uint16_t ip_id) {
-    return fragment_packet(build_packet({kServer, kPublic, kUdp, std::string(1992, 'x')}), 1000,
-                           ip_id);
-  }
-
-  // Lets a hold pass, and refuses each submitted packet as early. Returns their number.
-  std::size_t refuse_submissions() {
-    forwarder_.advance_time(now_ += FragmentLimits{}.hold_timeout);
-    const std::vector<Submitted> records = std::exchange(submitted_, {});
-    for (const Submitted& record : records) refuse_fragment(record.bytes);
-    return records.size();
-  }
-
-  void refuse_fragment(ByteView bytes) {
-    forwarder_.handle_outcome({.kind = kInboundPacket,
-                               .verdict = Verdict::kDrop,
-                               .drop_stage = 1,
-                               .early_fragment = bytes});
-  }
-
-  std::uint64_t count_drops() { return counters_.chain_drop_counts[{1, 0}]; }
-
-  MonotonicTime now_;
-};
-
-TEST_F(EarlyFragmentTest, IsSubmittedAgainAfterEachHoldUpToALimit) {
-  forwarder_.handle_received_packet(Side::kOutside, build_fragments(7).at(1));
-  for (int count = 0; count <= RetryLimiter::kMaxRetryCount; ++count) {
-    EXPECT_EQ(count_drops(), 0);
-    EXPECT_THAT(submitted_, IsEmpty());
-    ASSERT_EQ(refuse_submissions(), 1);
-  }
-  EXPECT_EQ(refuse_submissions(), 0);
-  EXPECT_EQ(count_drops(), 1);
-}
-
-TEST_F(EarlyFragmentTest, IsDroppedIfThisGatewayHadTheFirstOneOrStops) {
-  forwarder_.handle_received_packet(Side::kOutside, build_fragments(7).at(0));
-  refuse_fragment(build_fragments(7).at(1));
-  forwarder_.stop_holding_packets();
-  refuse_fragment(build_fragments(8).at(1));
-  EXPECT_EQ(count_drops(), 2);
-  EXPECT_EQ(submitted_.size(), 1);
-}
-
-TEST_F(EarlyFragmentTest, DisplacesNoHeldFragment) {
-  constexpr std::uint16_t kFragmentCount = 2000;
-  for (std::uint16_t ip_id = 0; ip_id < kFragmentCount; ++ip_id)
-    refuse_fragment(build_fragments(ip_id).at(1));
-  EXPECT_THAT(submitted_, IsEmpty());
-  EXPECT_EQ(count_drops() + forwarder_.count_held_fragments(), kFragmentCount);
-  EXPECT_LT(forwarder_.count_held_fragments() * 1000,
-            FragmentLimits{}.max_subscriber_byte_count / 2);
-}
-
 TEST_F(ForwarderTest, LimitsTheRateOfTooBigErrors) {
   for (const Duration now : {10'000ms, 10'050ms}) {
     forwarder_.advance_time(MonotonicTime(now));
