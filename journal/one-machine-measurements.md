@@ -180,3 +180,22 @@ Cells are the second trial's p99, with the time withheld. Each finished run was 
 | Timed out after 45 s | 3.9 ms (0.04%) |
 | 9.6 ms (1.5%) | 1,468 ms (23%) |
 | 587 ms (14%) | 31 ms (2.7%) |
+
+## The main job, alternating
+
+290a17b4 and e5d50ecd, both built by `scripts/optimize`, alternated on one machine with the seeds 110 to 112. Each ran `bench --workload mobile --duration 12s --faults FILE`, which restarts `store:0` at 0.2 and `nat:0` at 0.6 of the last trial.
+e5d50ecd has the speed work, and precedes the bounded timeouts, the count of work and the later changes to the normalizer. Every run was verified. The short probes were not kept.
+
+| Commit, seed | Trials of up to 12 s: Mpps, p99 in ms (withheld) | Saturation, Mpps | Busy ns at 3.2 Mpps | With the faults: Mpps; p50, p99, longest; withheld; failovers |
+| --- | --- | --- | --- | --- |
+| 290a17b4, 110 | 4.62: 5.44; **4.45: 4.92** | 4.86 | 6,588 | 3.11; 717, 4,295, 4,793; 26%; 39. It lost 994,735 packets |
+| e5d50ecd, 110 | Six from 1.11 to 2.06, and 3.11, held; **4.32: 3.82**; 4.68: 8.45; 4.50: 6.52 (0.1%) | 4.45 | 4,748 | 3.02; 2.9, 68, 231; 4.8%; 4 |
+| 290a17b4, 111 | 4.53: 4,932 (15.7%) | 4.15 | 4,701 | 3.17; 16, 646, 853; 14.1%; 7 |
+| e5d50ecd, 111 | 2.69: 59.8 (7.1%) | 4.77 | 5,605 | 1.88; 1.8, 63, 230; 11%; 14 |
+| 290a17b4, 112 | **4.40: 4.55**; 4.62: 5.24; 4.51: 6.26 (0.3%) | 4.26 | 5,119 | 3.08; 2.7, 78, 243; 3.8%; 4 |
+| e5d50ecd, 112 | 4.53: 8.78; 4.35: 5.83 (0.1%); **4.09: 4.39** (0.1%); 4.22: 11.1 (0.3%) | 4.49 | 4,709 | 2.86; 2.3, 60, 173; 1.9%; 4 |
+
+In the two quiet pairs the ratio is 0.97 and 0.93. So the bug fixes and the speed work together cost about 5% of the highest rate, while the saturation rate and the busy time are within the noise.
+Why the first search of e5d50ecd began its long trials at 1.1 Mpps is unknown, because its probes were not kept.
+
+The delays with the faults are about ten times those of the earlier series, for both commits. The host withheld time in each of those trials, which may be the restarted nodes' new memory. That was not traced.
