@@ -100,7 +100,7 @@ or without the acknowledgement check. So each of the 19 rules has a failing comp
 The test now has 14 scenarios, with `pass` rules, split handshakes and a decoy SYN before the client's. With `CHAINKEEPER_TRIAL_COUNT=7500` they have 105,000 seeds: 64,644 read data within the invariant, 1,283 other data after an anomaly,
 and none without one. The datagram test, in which a router fragments behind the detector, had no unaccepted datagram among 106,300 in 102,000 trials. The last scenario to be added [found a hole](bugs/ids-handshake-erases-later-syn.md).
 
-These are the failing trials with one rule disabled, of 3,000 seeds per scenario that concerns it. The last five have 2,000, and the last four are from the model of an [older listener](bugs/ids-shifted-syn-cookie.md).
+These are the failing trials with one rule disabled, of 3,000 seeds per scenario that concerns it. The last five have 2,000, and the last four are from the model of an [older listener](bugs/ids-shifted-syn-cookie.md), for a rule that has since been undone.
 
 | Disabled | Trials | Disabled | Trials |
 | --- | --- | --- | --- |

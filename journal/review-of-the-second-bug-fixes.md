@@ -10,7 +10,7 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `partial_fault.cc` | Only an instance of the logged build counts as a standby, so a fault before a reserve has started has 5 s instead of 1 s. A fault that a stand-in covers now has 1 s | Too strict: another build may not replay a batch. But the manual still promises 1 s "if a replica or a standby has working links" | A reserve that starts before the other build becomes a standby; otherwise the exception in the manual |
 | `PartialFaultKnownIssueTest` | A forced wait of over 200 ms replaces seed 452001422 | No. That seed is fixed, and `FailoverBetweenBuildsInOneDomainTakesAtMostOneSecond` covers it | A case for the waits of over 1 s, which are still open |
 | `public_rule_flood_test`, shellcode flood | Any number of payload segments may be dropped as `inspection_limit`. The missing ones must equal that counter. The others' translation, and their order among packets without payload, are not checked | Its set-up became impossible: a sender without steps must now retransmit | A router that retransmits, and requires every segment |
-| `InvalidSegmentsNeitherChangeNorStallAStream` | A server gets no lost RST at the offsets 0 to 3 | No: the stream now stalls there. The same packets are the cookie attack | A test of that stall, and its place in the manual |
+| `InvalidSegmentsNeitherChangeNorStallAStream` | A server gets no lost RST at the offsets 0 to 3 | No: the stream now stalls there. The same packets are the cookie attack | Done: the cookie rule is [undone](bugs/ids-shifted-syn-cookie.md), and the test has its earlier inputs |
 | `overload_test`, full windows | After any election, each store node may grow by 56 MiB instead of 40 | Yes: 0.2.0 reaches 44.1 MiB too. The highest measured peak is 44.5 | A limit nearer that peak, only for a node that has led more partitions |
 | `CrashOfAnAnnouncingGatewayIsALossOnlyUntilTheEdgeTimeout` | It waits 17 s for the alert, not 13 | No. The longer wait is a recorded cost of a right fix | Nothing but undoing that fix. `AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` still bounds the loss |
 
@@ -64,7 +64,7 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `etcd_failure_test`, `UnflushedPacketTest`, `StatusJsonTest`, `alert_cases.yml` | Added assertions | Stricter |
 | `OverloadedShardCausesFewRepeatedBatches` | 40% of the CPU time, not 80% | As strict. At 80% its precondition, a backlog, is gone |
 | `AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` | It expects the longer lag | As strict: the loss still ends 7 s after the crash |
-| `DataWithoutTheAckFlagHidesNoSignature` | Segments of 4 bytes | As strict. Three bytes now meet the cookie rule, which has its own test |
+| `DataWithoutTheAckFlagHidesNoSignature` | Segments of 4 bytes | As strict. It has three bytes again, since the cookie rule is undone |
 | `CanTreatOvertakenPacketsAsDropped…` | Only expected drops | As strict. The old test asserted the open loop |
 | `TimersReleaseBeforeAPowerCut…` | It expects the revived allocation | As strict. The old test asserted two releases of one allocation |
 | `released_data_test` | The look-up's time by event type | As strict |
@@ -97,7 +97,7 @@ A limit is inherent if two histories give the same input and need opposite resul
 | It forwards at the steps of one packet or search, or at a message's size | **No** | The resource is finite, but the sender alone reaches it, so the reason for forwarding does not apply. By default a sender can thus get a `drop` signature through, with an anomaly |
 | A server forgets a connection silently, or a RST overtakes a shifted segment | Yes | The detector sees an ordinary echo, which `IdsSynCookieTest` requires to pass. The evidence is a model of the older kernel |
 | The cookie of an earlier handshake | **No** | The detector has seen that handshake, so the inputs differ, and no resource is named against keeping its offset for two minutes |
-| An echo stalls after a lost RST or both FINs | **In part** | A lost and a delivered RST look alike, and the cookie test requires the drop. The manual does not list the stall |
+| An echo stalls after a lost RST or both FINs | **In part** | A lost and a delivered RST look alike, and the cookie test requires the drop. The rule has since been undone, which ends the stall |
 | A signed segment with URG or SYN data is lost | **No** | The manual states it, but there is neither an argument nor a test |
 | Another protocol's rules do not see a TLS hello | Yes, as no fault | The hello is no message of that protocol. Rules for `tls` and `tcp` see it, which a test asserts |
 | A backlog of over 8 MiB skips alerts in the export | **No** | The other collector has them, and the size is that of a chunk. The manual no longer has the exception |

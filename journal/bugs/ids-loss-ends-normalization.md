@@ -21,3 +21,8 @@ the steps that four remote hosts have taken from a subscriber, are others' doing
 **Test.** `IdsLossyTransferTest`, and in `IdsStepBudgetTest`, `EachSegmentOfARangePaysForItsHeadAndWaitsForSteps` and `ForgedDatagramsNeitherStallAConnectionNorHideItsSignature`.
 
 **Cost.** Within `stream_depth`, more than 256 KiB behind a loss is sent twice. A sender that needs over a million steps per second for ten seconds is slowed to that rate.
+
+**Regression,** found by an independent model-run test of the network functions. Vanished connections with 3 MiB behind gaps made the detector drop each out-of-order segment of their subscriber, so uploads with 2% loss took 3 s instead of 0.03 s.
+The drops began at six eighths of the quota, and kept it from reaching the eviction at seven. Such a segment now first evicts the flows with a gap that have been idle for 10 s. Other flows keep their buffers, or a sender of gaps could erase
+a bystander's partial match. The tests are `AbandonedGapsDropNoLaterSegmentBehindAGap` and `BytesBehindGapsEvictNoIdleFlow`.
+By reading, the drops remain if such other flows fill six to seven eighths of the quota.

@@ -12,3 +12,8 @@ and not only of the latest. In a flow that a hello has passed, each later hello 
 **Test.** `IdsQuicDecoyTest`.
 
 **Cost.** Only with `quic` rules: about 2 kB per connection for a round trip, and the decryption of the server's first packets. A flow that a hello has passed is waived only at `stream_depth`.
+
+**Regression,** found by an independent model-run test of the network functions. No server's hello follows a Retry with the same keys, so those copies stayed, and a socket's 18th connection reached the message limit.
+A Retry now releases the frames of the connection ID that its integrity tag names (`CopiesEndWithARetryForTheirConnectionId`).
+
+**Still open,** by reading. Hellos that get no answer keep their copies until the flow expires. A Retry also releases the frames that passed while it was in flight, which a server may have accepted for their token.

@@ -1,20 +1,24 @@
 # An older server's SYN cookie hides a parsed signature
 
+**Open.** A fix was undone, because it stalled ordinary connections.
+
 **Found by** an independent model-run review of the manual's limits.
 
-**Symptom.** Before Linux 7.3, a listener could start reading inside the inspected stream, so it saw another request than the parsers did.
+**Symptom.** Before Linux 7.3, a listener can start reading inside the inspected stream, so it sees another request than the parsers did.
 
 **Cause.** Such a cookie is the sum of a hash, the client's sequence number and an index below 4. It stays valid if both numbers of an ACK move equally, to within 3.
 
-**Fix.** The normalizer drops such a *shifted* segment until the server has answered. After both FINs, or a RST near a stream, the server may lack the connection again. The last ACK of an echo is shifted and must pass,
-so from a shifted segment on, only payload is dropped. A FIN before forwarded bytes counts too, since those may be lost. The RST with which a listener answers a segment that overtakes the first one does not, because a client often ignores it.
+**Attempt.** The normalizer dropped such a *shifted* segment until the server had answered. After both FINs, or a RST near a stream, the server may lack the connection again, so from a shifted segment on, it dropped the client's payload.
+That passed 2,000 trials against a model of the listener. Dropping every shifted segment would stall each echo protocol. Passing only the first segment until the server answers would cost most TLS connections a timeout.
 
-A first version took the acknowledgement of the client's FIN for the close. The test found that lost bytes beyond the FIN hide it, in 78 of 2,000 trials.
-Dropping every shifted segment would stall each echo protocol. Passing only the first segment until the server answers would cost most TLS connections a timeout. Dropping all payload after a RST would let a blind one end a connection.
+**Regressions.** An independent model-run test of the network functions found two, with Linux at both ends and streams of nearly equal lengths:
 
-**Still assumed.** The server does not forget the connection silently within the cookie's two minutes, and no RST overtakes a shifted segment behind the detector. In both cases the detector sees the packets of an ordinary echo, which it must forward.
-The cookie of an earlier handshake has another offset, which the detector no longer knows.
+- After both FINs, one lost segment stalled the client until the row expired, 14 s later. With `midstream = "drop"` its data never arrived. The server still lacked bytes before the FIN, and so had the connection.
+- One RST that its receiver ignored, within 64 KiB of the stream, dropped all later payload of the client, without an anomaly.
 
-**Test.** `IdsSynCookieTest`. The test machine's kernel refuses shifted cookies, so the listener is a model of the older formula.
+**Why it was undone.** The detector cannot tell a RST that ends a connection from one that is lost or ignored, so any drop after a RST can stall an ordinary connection. The drop before the server's answer
+protects nothing by itself, since the client can send a RST. The manual states the assumption again. Only [signed segments](ids-signed-tcp-stalls.md) still depend on whether the server may have forgotten the connection.
 
-**Cost.** If a client sends a second segment before the server has acknowledged a first one of at most three bytes, it must retransmit it. After a RST that was lost, or both FINs, a retransmission can stall if both streams have nearly equal lengths.
+**Test.** `IdsSynCookieKnownIssueTest` shows the bug. The test machine's kernel refuses shifted cookies, so the listener is a model of the older formula.
+In `IdsSynCookieTest`, `TheLastDataOfAnEchoCanBeRetransmittedAfterBothFins` and `AnEchoSurvivesAResetThatItsReceiverIgnores` cover the regressions.
+`InvalidSegmentsNeitherChangeNorStallAStream` and `DataWithoutTheAckFlagHidesNoSignature` have their earlier inputs again.

@@ -25,6 +25,11 @@ QuotaTable::AccountKey make_subscriber_account(const Inspection& inspection, Res
                                resource)[static_cast<std::size_t>(QuotaTable::Scope::kSubscriber)];
 }
 
+bool has_held_bytes(const Flow& flow) {
+  constexpr unsigned kMask = 3U << get_blob_slot(BlobKind::kHeldRanges, Direction::kOutbound);
+  return (flow.allocation.blob_mask & kMask) != 0;
+}
+
 }  // namespace
 
 void BufferReclaimer::reclaim_buffers(const Inspection& inspection, Resource resource,
@@ -54,16 +59,23 @@ bool BufferReclaimer::reclaim_abandoned_buffers(const Inspection& inspection, Re
   return !is_nearly_full(inspection, resource);
 }
 
+bool BufferReclaimer::reclaim_abandoned_gaps(const Inspection& inspection) {
+  search_flows(inspection, make_subscriber_account(inspection, Resource::kBufferBytes),
+               Resource::kBufferBytes, kMinAbandonedIdleTime, /*requires_gap=*/true);
+  return !is_near_eviction(inspection, Resource::kBufferBytes);
+}
+
 void BufferReclaimer::search_flows(const Inspection& inspection,
                                    const QuotaTable::AccountKey& account, Resource resource,
-                                   Duration min_idle_time) {
+                                   Duration min_idle_time, bool requires_gap) {
   const Hand* stored_hand = hands_.peek(account);
   Hand hand = stored_hand != nullptr ? *stored_hand : Hand{.is_moving = true};
-  if (!hand.is_moving) return;
+  if (!hand.is_moving && (requires_gap || !hand.requires_gap)) return;
   const Packet& packet = inspection.packet;
   const auto add_candidate = [&](const FlowKey& key, const Flow& flow, Duration idle_time) {
     const auto accounts = QuotaTable::make_keys(key, flow.allocation.get_pool(), resource);
     if (idle_time >= min_idle_time && flow.has_reclaimable_buffers(resource) &&
+        (!requires_gap || has_held_bytes(flow)) &&
         accounts[static_cast<std::size_t>(account.scope)] == account && key != packet.flow) {
       candidates_.push_back({flow.has_large_buffers(), idle_time, key});
     }
@@ -97,7 +109,7 @@ void BufferReclaimer::search_flows(const Inspection& inspection,
   if (hand.next_slot != UINT32_MAX) {
     *hands_.insert(account, packet.time + kHandTimeout) = hand;
   } else if (is_subscriber ? !has_room : !hand.has_evicted) {
-    hands_.insert(account, packet.time + kRevolutionDelay);
+    *hands_.insert(account, packet.time + kRevolutionDelay) = Hand{.requires_gap = requires_gap};
   }
 }
 

@@ -24,7 +24,7 @@ class BufferReclaimer {
   void reclaim_buffers(const Inspection& inspection, Resource resource,
                        bool skips_subscriber = false);
 
-  // The next three apply to the account of the inspected flow's subscriber.
+  // The next four apply to the account of the inspected flow's subscriber.
 
   // Returns whether reclaim_buffers would evict flows.
   bool is_nearly_full(const Inspection& inspection, Resource resource) const;
@@ -35,6 +35,10 @@ class BufferReclaimer {
   // Evicts only flows that have been idle for longer than an ordinary retransmission takes. Returns
   // whether the account is no longer nearly full.
   bool reclaim_abandoned_buffers(const Inspection& inspection, Resource resource);
+
+  // Evicts only those of such flows that hold bytes behind a gap, from Resource::kBufferBytes.
+  // Returns whether the account is no longer near eviction.
+  bool reclaim_abandoned_gaps(const Inspection& inspection);
 
  private:
   struct Candidate {
@@ -47,12 +51,13 @@ class BufferReclaimer {
   struct Hand {
     std::uint32_t next_slot = 0;
     bool is_moving = false;
-    bool has_evicted = false;  // In this revolution.
-    std::uint16_t reserved = 0;
+    bool has_evicted = false;   // In this revolution.
+    bool requires_gap = false;  // It then delays no search of all flows.
+    std::uint8_t reserved = 0;
   };
 
   void search_flows(const Inspection& inspection, const QuotaTable::AccountKey& account,
-                    Resource resource, Duration min_idle_time);
+                    Resource resource, Duration min_idle_time, bool requires_gap = false);
 
   QuotaTable& quotas_;
   FlowTable& flows_;

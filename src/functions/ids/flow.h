@@ -101,9 +101,9 @@ struct Flow {
   bool is_blocked : 1 = false;
   bool is_passed : 1 = false;
   bool may_be_blocked : 1 = false;  // The shared state knows whether a drop rule has applied.
-  bool has_seen_reset : 1 =
-      false;  // One that may have ended the connection. Unlike is_reset, it lasts.
-  bool may_be_reopened : 1 = false;     // By a shifted SYN cookie.
+  // A RST may have ended the connection. Unlike is_reset, this lasts.
+  bool has_seen_reset : 1 = false;
+  bool reserved_bit : 1 = false;
   bool is_server_signing : 1 = false;   // Its SYN-ACK had a signature option.
   bool is_passed_by_hello : 1 = false;  // With QUIC. The pass then exempts no later ClientHello.
   std::uint8_t is_reset : 1 = 0;

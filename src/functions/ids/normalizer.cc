@@ -1,7 +1,6 @@
 #include "normalizer.h"
 
 #include <algorithm>
-#include <cstdlib>
 
 #include "reassembler.h"
 #include "rejection.h"
@@ -169,37 +168,9 @@ bool Normalizer::fits_streams(const Inspection& inspection) {
   const Position end = begin + packet.payload_byte_count;
   // A keepalive has the sequence number before the next one.
   if (begin < kOrigin - 1 || end > stream.get_next_position() + kMaxUnseenBytes) return false;
-  if (inspection.is_to_server() &&
-      (may_be_forgotten(inspection.flow) || begin <= kOrigin + kMaxCookieShift) &&
-      may_shift_cookie(inspection, begin, acknowledged)) [[unlikely]] {
-    return false;
-  }
   // The sequence numbers must not wrap around to bytes that the receiver still lacks.
   return end <= kOrigin + kMaxWindowBytes || end == begin ||
          copies_.count_bytes_in_flight(inspection) <= kMaxWindowBytes;
-}
-
-// Returns whether a server that lacks the connection could accept this segment of its client as a
-// SYN cookie, or has accepted an earlier one, and would then read from a position after the origin.
-bool Normalizer::may_shift_cookie(const Inspection& inspection, Position begin,
-                                  Position acknowledged) {
-  const Packet& packet = inspection.packet;
-  Flow& flow = inspection.flow;
-  if (std::max(begin, kOrigin) >= kOrigin + settings_.copied_depth) return false;
-  const auto is_shifted = [&](Position position) {
-    return position > kOrigin && std::abs(acknowledged - position) <= kMaxCookieShift;
-  };
-  if (!may_be_forgotten(flow)) {
-    // The sender retransmits the segment once the server has answered its first bytes.
-    const Stream& server = flow.get_stream(reverse_direction(packet.direction));
-    return is_shifted(begin) && server.get_next_position() == kOrigin && !server.has_fin &&
-           get_acknowledged_end(inspection) == kOrigin;
-  }
-  // The last ACK of an echo is shifted too. It must pass, so no later payload may.
-  flow.may_be_reopened |= is_shifted(begin);
-  if (packet.payload_byte_count == 0) return false;
-  flow.may_be_reopened |= is_shifted(std::max(begin, get_acknowledged_end(inspection)));
-  return flow.may_be_reopened;
 }
 
 // Returns whether the sender continues a handshake of which no packet of its peer has passed here.
@@ -285,7 +256,8 @@ bool Normalizer::follows_unacknowledged(const Inspection& inspection, Position b
 // its other flows.
 bool Normalizer::must_yield_quota(const Inspection& inspection, Position begin) {
   if (begin > inspection.get_stream().get_next_position() && inspection.flow.is_normalized &&
-      reclaimer_.is_near_eviction(inspection, Resource::kBufferBytes)) {
+      reclaimer_.is_near_eviction(inspection, Resource::kBufferBytes) &&
+      !reclaimer_.reclaim_abandoned_gaps(inspection)) {
     return true;
   }
   return reclaimer_.is_nearly_full(inspection, Resource::kUnacknowledgedBytes) &&

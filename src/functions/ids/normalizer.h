@@ -72,7 +72,6 @@ class Normalizer {
   Position get_normalized_end(const Context& context) const;
   bool must_demote(const Inspection& inspection) const;
   bool fits_streams(const Inspection& inspection);
-  bool may_shift_cookie(const Inspection& inspection, Position begin, Position acknowledged);
   bool follows_unacknowledged(const Inspection& inspection, Position begin,
                               Position min_byte_count);
   bool must_yield_quota(const Inspection& inspection, Position begin);

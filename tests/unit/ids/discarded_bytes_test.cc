@@ -202,7 +202,7 @@ TEST(IdsDiscardedBytesTest, DataWithoutTheAckFlagHidesNoSignature) {
   Detector detector(make_evil_rule(), kNormalizing);
   Connection connection = open_connection(detector);
   detector.send(connection.make_segment(kOut, 0, "harmless bytes", kTcpPsh));
-  connection.write(detector, kOut, "evil signature", 4);
+  connection.write(detector, kOut, "evil signature", 3);
   EXPECT_EQ(detector.take_alerts(), kOneAlert);
 }
 

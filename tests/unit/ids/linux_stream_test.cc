@@ -351,10 +351,8 @@ class StreamTrial {
       send_without_loss(build_segment(kTcpAck, begin, acknowledgement,
                                       std::string(sequence - begin, 'Z') + data));
     } else {
-      // The RST is lost behind the detector, and the SYN-ACK answers no SYN. If it arrived, an
-      // older server would accept a segment at the offsets 1 to 3 as a SYN cookie.
-      if (!scenario_.is_server || sequence - origins_[0] > 3)
-        detector_.send_packet(kIn, build_segment(kTcpRst, sequence, 0));
+      // The RST is lost behind the detector, and the SYN-ACK answers no SYN.
+      detector_.send_packet(kIn, build_segment(kTcpRst, sequence, 0));
       send_without_loss(
           build_segment(kTcpSyn | kTcpAck, sequence + 100'000'000, acknowledgement + 100'000'000));
     }

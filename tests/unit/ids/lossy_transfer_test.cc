@@ -83,12 +83,30 @@ TEST(IdsLossyTransferTest, AbandonedFlowsThrottleNoLaterOne) {
   }
 }
 
+TEST(IdsLossyTransferTest, AbandonedGapsDropNoLaterSegmentBehindAGap) {
+  Detector detector(make_evil_rule(),
+                    {kNormalizing.settings + "max_buffer_bytes_per_host = '512KiB'"});
+  for (std::uint16_t port = 1; port <= 3; ++port) {
+    Connection abandoned = open_connection(detector, {kClient.address, port});
+    abandoned.sent_byte_counts = {0, 1};
+    abandoned.write(detector, kIn, std::string(250'000, '.'));
+  }
+  EXPECT_GT(detector.sum_counter("buffer_limit_hits"), 0);
+  detector.advance_time(std::chrono::seconds(12));
+  Connection connection = open_connection(detector);
+  connection.sent_byte_counts = {0, 1};
+  for (int count = 0; count < 100; ++count) {
+    const HarnessInput segment = connection.make_next_segment(kIn, std::string(1400, '.'));
+    ASSERT_TRUE(detector.send(segment).is_forwarded) << count;
+  }
+}
+
 TEST(IdsLossyTransferTest, BytesBehindGapsEvictNoIdleFlow) {
   Detector detector(make_evil_rule(),
                     {kNormalizing.settings + "max_buffer_bytes_per_host = '512KiB'"});
   Connection idle = open_connection(detector);
   idle.write(detector, kOut, "evil sign");
-  detector.advance_time(std::chrono::seconds(2));
+  detector.advance_time(std::chrono::seconds(12));
   for (std::uint16_t port = 1; port <= 3; ++port) {
     Connection connection = open_connection(detector, {kClient.address, port});
     connection.sent_byte_counts = {0, 1};

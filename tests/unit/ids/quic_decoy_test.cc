@@ -84,5 +84,27 @@ TEST(IdsQuicDecoyTest, CopiesPassRetransmissionsAndEndWithTheServersHello) {
   EXPECT_EQ(detector.count_buffer_rows(), 0);
 }
 
+// The Retry packets are those of appendix A.4 of RFC 9001 and RFC 9369.
+TEST(IdsQuicDecoyTest, CopiesEndWithARetryForTheirConnectionId) {
+  const std::array retries{
+      "\xff\x00\x00\x00\x01\x00\x08\xf0\x67\xa5\x50\x2a\x42\x62\xb5\x74"
+      "\x6f\x6b\x65\x6e\x04\xa2\x65\xba\x2e\xff\x4d\x82\x90\x58\xfb\x3f\x0f\x24\x96\xba"s,
+      "\xcf\x6b\x33\x43\xcf\x00\x08\xf0\x67\xa5\x50\x2a\x42\x62\xb5\x74"
+      "\x6f\x6b\x65\x6e\xc8\x64\x6c\xe8\xbf\xe3\x39\x52\xd9\x55\x54\x36\x65\xdc\xc7\xb6"s};
+  for (std::size_t version_index = 0; version_index < retries.size(); ++version_index) {
+    SCOPED_TRACE(version_index);
+    Detector detector(kQuicNameRule, kNormalizing);
+    const std::string& retry = retries[version_index];
+    detector.send(make_hello_part("good.test", 0, 900, version_index));
+    detector.send(make_hello_part("good.test", 900, 900, version_index));
+    detector.send(make_datagram(retry, kOut));
+    for (std::size_t size = 1; size < retry.size(); ++size)
+      detector.send(make_datagram(retry.substr(0, size), kIn));
+    EXPECT_GT(detector.count_buffer_rows(), 0);
+    detector.send(make_datagram(retry, kIn));
+    EXPECT_EQ(detector.count_buffer_rows(), 0);
+  }
+}
+
 }  // namespace
 }  // namespace chainkeeper::ids_testing

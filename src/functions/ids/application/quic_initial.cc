@@ -22,15 +22,24 @@ struct QuicVersion {
   unsigned initial_type = 0;
   std::string_view salt;
   std::string_view label;
+  std::string_view retry_key;
+  std::string_view retry_nonce;
 };
 
 constexpr QuicVersion kQuicVersion1{
-    "\0\0\0\1"sv, 0,
-    "\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a"sv, "quic "};
+    "\0\0\0\1"sv,
+    0,
+    "\x38\x76\x2c\xf7\xf5\x59\x34\xb3\x4d\x17\x9a\xe6\xa4\xc8\x0c\xad\xcc\xbb\x7f\x0a"sv,
+    "quic ",
+    "\xbe\x0c\x69\x0b\x9f\x66\x57\x5a\x1d\x76\x6b\x54\xe3\x68\xc8\x4e"sv,
+    "\x46\x15\x99\xd3\x5d\x63\x2b\xf2\x23\x98\x25\xbb"sv};
 constexpr QuicVersion kQuicVersion2{
-    "\x6b\x33\x43\xcf", 1,
+    "\x6b\x33\x43\xcf",
+    1,
     "\x0d\xed\xe3\xde\xf7\x00\xa6\xdb\x81\x93\x81\xbe\x6e\x26\x9d\xcb\xf9\xbd\x2e\xd9"sv,
-    "quicv2 "};
+    "quicv2 ",
+    "\x8f\xb4\xb0\x1b\x56\xac\x48\xe2\x60\xfb\xcb\xce\xad\x7c\xcc\x92"sv,
+    "\xd8\x69\x69\xbc\x2d\x7c\x6d\x99\x90\xef\xb0\x4a"sv};
 
 const QuicVersion& get_quic_version(std::string_view number) {
   return number == kQuicVersion2.number ? kQuicVersion2 : kQuicVersion1;
@@ -83,6 +92,17 @@ std::optional<InitialPacket> read_initial_packet(std::string_view datagram) {
   packet.bytes = datagram.substr(0, datagram.size() - reader.get_rest().size());
   packet.number_offset = packet.bytes.size() - protected_size;
   return packet;
+}
+
+bool is_retry_packet(std::string_view datagram) {
+  FieldReader reader(datagram);
+  const std::uint64_t first_byte = reader.read_number(1);
+  const std::string_view number = reader.read_bytes(4);
+  const QuicVersion& version = get_quic_version(number);
+  // In both versions, the type of Retry is the third after that of Initial.
+  return first_byte >= 0x80 && number == version.number &&
+         (((first_byte >> 4U) - version.initial_type) & 3U) == 3 &&
+         reader.get_rest().size() > kQuicTagBytes;
 }
 
 InitialDecryptor::InitialDecryptor()
@@ -138,6 +158,22 @@ std::optional<std::string_view> InitialDecryptor::decrypt_packet(const InitialPa
       EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kQuicTagBytes, tag) == 1);
   if (EVP_DecryptFinal_ex(cipher, tag, &size) != 1) return std::nullopt;
   return get_text({payload, tag});
+}
+
+bool InitialDecryptor::verify_retry_tag(std::string_view retry, std::string_view connection_id) {
+  const QuicVersion& version = get_quic_version(retry.substr(1, 4));
+  plaintext_.assign(1, static_cast<char>(connection_id.size())).append(connection_id).append(retry);
+  auto* const pseudo_packet = reinterpret_cast<std::uint8_t*>(plaintext_.data());
+  std::uint8_t* const tag = pseudo_packet + plaintext_.size() - kQuicTagBytes;
+  EVP_CIPHER_CTX* const cipher = payload_cipher_.get();
+  int size = 0;
+  require_openssl_success(
+      EVP_DecryptInit_ex2(cipher, nullptr, get_text_bytes(version.retry_key).data(),
+                          get_text_bytes(version.retry_nonce).data(), nullptr) == 1 &&
+      EVP_DecryptUpdate(cipher, nullptr, &size, pseudo_packet,
+                        static_cast<int>(tag - pseudo_packet)) == 1 &&
+      EVP_CIPHER_CTX_ctrl(cipher, EVP_CTRL_AEAD_SET_TAG, kQuicTagBytes, tag) == 1);
+  return EVP_DecryptFinal_ex(cipher, tag, &size) == 1;
 }
 
 InitialDecryptor::Secret InitialDecryptor::compute_hmac(std::string_view key,

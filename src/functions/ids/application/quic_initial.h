@@ -32,6 +32,9 @@ std::optional<InitialPacket> read_initial_packet(std::string_view datagram);
 // packets of version 1 and 2 that follow a hello, which are 0-RTT and Handshake, have no result.
 std::optional<std::string_view> read_hello_version(std::string_view datagram);
 
+// Returns whether `datagram` is a Retry packet of version 1 or 2 (RFC 9000 section 17.2.5).
+bool is_retry_packet(std::string_view datagram);
+
 class InitialDecryptor {
  public:
   InitialDecryptor();
@@ -41,6 +44,10 @@ class InitialDecryptor {
   std::optional<std::string_view> decrypt_packet(const InitialPacket& packet,
                                                  std::string_view connection_id,
                                                  bool is_from_server = false);
+
+  // Returns whether the integrity tag of `retry` is that for the client's `connection_id` (RFC 9001
+  // section 5.8). Requires is_retry_packet(retry).
+  bool verify_retry_tag(std::string_view retry, std::string_view connection_id);
 
  private:
   using Secret = std::array<std::uint8_t, 32>;

@@ -84,6 +84,8 @@ void QuicParser::inspect_datagram(Inspection& inspection, std::string_view datag
     application = Application::kQuic;
   }
   if (packet && !inspection.is_to_server()) release_copies(inspection, *packet);
+  if (application == Application::kQuic && !inspection.is_to_server() && is_retry_packet(datagram))
+    release_retried_hello(inspection, datagram);
   if (application != Application::kQuic || !transactions_.get_rules(application).last_progress)
     return;
   if (!packet || !inspection.is_to_server()) {
@@ -159,6 +161,19 @@ void QuicParser::release_copies(Inspection& inspection, const InitialPacket& pac
     std::erase_if(entries_, [&](const Entry& other) { return other.get_connection_id() == id; });
     return store_entries(inspection);
   }
+}
+
+// The client repeats its hello with another connection ID, so no server's hello has these keys.
+void QuicParser::release_retried_hello(Inspection& inspection, std::string_view retry) {
+  if (!inspection.get_owner(Direction::kOutbound).has_blob(BlobKind::kParserState) ||
+      !load_entries(inspection)) {
+    return;
+  }
+  const auto erased_count = std::erase_if(entries_, [&](const Entry& entry) {
+    return matcher_.charge_steps(kStepsPerQuicDecryption) &&
+           get_initial_decryptor().verify_retry_tag(retry, entry.get_connection_id());
+  });
+  if (erased_count != 0) store_entries(inspection);
 }
 
 // Returns false if the sender has no steps.

@@ -20,7 +20,8 @@ namespace chainkeeper::ids {
 //
 // Any packet may be lost behind the detector, so the server can combine all that have passed. The
 // frames of a ClientHello in several packets therefore remain as *copies* until the server's hello
-// shows that it has one, and a packet that contradicts earlier frames is dropped.
+// shows that it has one, or its Retry that it has kept none. A packet that contradicts earlier
+// frames is dropped.
 class QuicParser {
  public:
   QuicParser(const Settings& settings, BufferStore& buffers, Matcher& matcher,
@@ -46,6 +47,7 @@ class QuicParser {
   void match_version(std::string_view packet, std::string_view version);
   void inspect_packet(Inspection& inspection, const InitialPacket& packet);
   void release_copies(Inspection& inspection, const InitialPacket& packet);
+  void release_retried_hello(Inspection& inspection, std::string_view retry);
   bool load_entries(const Inspection& inspection);
   void store_entries(Inspection& inspection);
   std::string_view take_frames(std::string_view key);
