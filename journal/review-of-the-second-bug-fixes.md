@@ -1,16 +1,15 @@
 # Review of the tests and limits of the second bug fixes
 
-An independent model-run review of each existing test that was changed or deleted from 8d3b8617 to f2e89e57, and of each limit that those commits claim.
+An independent model-run review of each existing test that was changed or deleted from 8d3b8617 to 421d5c3f, and of each limit that those commits claim.
 Every verdict comes from reading: nothing was built or run, and no test was changed. Tests that only gained cases, and the unreleased golden file of protocol 8, are omitted.
 
 ## Weaker
 
 | Test | Change | Was the old test wrong? | What would restore it |
 | --- | --- | --- | --- |
-| `partial_fault.cc` | Only an instance of the logged build counts as a standby, so a fault before a reserve has started has 5 s instead of 1 s. A fault that a stand-in covers now has 1 s | Too strict: another build may not replay a batch. But the manual still promises 1 s "if a replica or a standby has working links" | A reserve that starts before the other build becomes a standby; otherwise the exception in the manual |
+| `partial_fault.cc` | Only an instance of the logged build counts as a standby, so a fault before a reserve has started has 5 s instead of 1 s. A fault that a stand-in covers now has 1 s | Too strict: another build may not replay a batch. The manual's promise of 1 s was narrowed to match | A reserve that starts before the other build becomes a standby |
 | `PartialFaultKnownIssueTest` | A forced wait of over 200 ms replaces seed 452001422 | No. That seed is fixed, and `FailoverBetweenBuildsInOneDomainTakesAtMostOneSecond` covers it | A case for the waits of over 1 s, which are still open |
 | `public_rule_flood_test`, shellcode flood | Any number of payload segments may be dropped as `inspection_limit`. The missing ones must equal that counter. The others' translation, and their order among packets without payload, are not checked | Its set-up became impossible: a sender without steps must now retransmit | A router that retransmits, and requires every segment |
-| `InvalidSegmentsNeitherChangeNorStallAStream` | A server gets no lost RST at the offsets 0 to 3 | No: the stream now stalls there. The same packets are the cookie attack | Done: the cookie rule is [undone](bugs/ids-shifted-syn-cookie.md), and the test has its earlier inputs |
 | `overload_test`, full windows | After any election, each store node may grow by 56 MiB instead of 40 | Yes: 0.2.0 reaches 44.1 MiB too. The highest measured peak is 44.5 | A limit nearer that peak, only for a node that has led more partitions |
 | `CrashOfAnAnnouncingGatewayIsALossOnlyUntilTheEdgeTimeout` | It waits 17 s for the alert, not 13 | No. The longer wait is a recorded cost of a right fix | Nothing but undoing that fix. `AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` still bounds the loss |
 
@@ -22,7 +21,6 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `status_of_cut_controller` | `AStoreNodeThatOnlyAGatewayHearsIsUnreported` | **Weaker.** The test injects the gateway's report, so nothing checks that a gateway sends it |
 | `survives_underestimates_uneven_load` | `NodeRegistryLoadTest`, `StatusJsonTest` | **Weaker.** They inject the times and the shares, so nothing checks that an instance measures them |
 | `lossy_gateway_link_keeps_leader` | `LossyGatewayTest` | **Weaker.** It has 40 to 80% in both directions, but not 90% in one |
-| `fragments_two_gateways` | The script itself | Restored, because its fix was [undone](bugs/retried-fragment-reaches-other-subscriber.md) |
 | `top_misses_blocked_flows` | `api_test`, ranking | **Weaker.** It checks the rank, not the rate |
 | `api_reads_old_chain_without_controller` | `test_read_without_a_controller_follows_the_last_reload` | Covered, with an added function but no added prefix |
 | `shared_plan_name_drops_pool` | `test_plan_keeps_its_pool_when_an_added_limiter_with_its_name_assigns_another` | Covered, also for a plan of 0.2.0 |
@@ -64,16 +62,24 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `etcd_failure_test`, `UnflushedPacketTest`, `StatusJsonTest`, `alert_cases.yml` | Added assertions | Stricter |
 | `OverloadedShardCausesFewRepeatedBatches` | 40% of the CPU time, not 80% | As strict. At 80% its precondition, a backlog, is gone |
 | `AnnouncingGatewayIsForgottenAfterTheEdgeTimeout` | It expects the longer lag | As strict: the loss still ends 7 s after the crash |
-| `DataWithoutTheAckFlagHidesNoSignature` | Segments of 4 bytes | As strict. It has three bytes again, since the cookie rule is undone |
 | `CanTreatOvertakenPacketsAsDropped…` | Only expected drops | As strict. The old test asserted the open loop |
 | `TimersReleaseBeforeAPowerCut…` | It expects the revived allocation | As strict. The old test asserted two releases of one allocation |
 | `released_data_test` | The look-up's time by event type | As strict |
 | `flood_of_many_flows_excuses_scanner` | The flood varies its port | As strict: it shows what remains, and unit tests have the fixed case |
 | `GatewayCutKnownIssueTest` | Renamed, and shares its body | As strict, with the same set-up |
 | `Cluster::finish`, `random_run.cc` | It waits for split batches; split seeds get no partial fault | As strict: CI's earlier seeds draw the same |
-| `bottleneck_model.h`, `FloodThatRisesGradually…`, `test_fragments_of_one_datagram…`, `history/clients.py` | Shared or removed code | As strict |
+| `bottleneck_model.h`, `FloodThatRisesGradually…`, `test_fragments_of_one_datagram…` | Shared code | As strict |
 | `LossRecordTest`, `GroupIndexTest`, `GroupRangeTest` | They follow new interfaces | As strict |
 | `LinuxHost`, tests that run `key` or `upgrade` | A wait for the route; a network namespace | As strict. Both remove a race of the set-up |
+
+## Changed, and undone with their fixes
+
+| Test | Change | Now |
+| --- | --- | --- |
+| `InvalidSegmentsNeitherChangeNorStallAStream` | It omitted a lost RST at the offsets 0 to 3. That was weaker: the test was right, and the stall was real | As before |
+| `DataWithoutTheAckFlagHidesNoSignature` | Segments of 4 bytes instead of 3 | As before |
+| `fragments_two_gateways` | Deleted, with a replacement that had no cut | An expected failure again, with both cases |
+| `IdsSynCookieTest`'s model, `EarlyFragmentTest` (new) | They tested those fixes | The first is an expected failure, and the second is deleted with its code |
 
 ## Four earlier edits
 
@@ -95,9 +101,8 @@ A limit is inherent if two histories give the same input and need opposite resul
 | A gradual flood delays earlier downloads | **No** | If the shares do not fit, someone must wait. But no promise needs the highest shares lowered in the honest history, so lowering the newest would serve both. The argument also omits the light subscribers' 0.3 s |
 | The IDS forwards at a flow limit, an eviction, a first segment at a full quota, or the shared inbound budget | Yes | Memory and CPU time are finite, others can exhaust them, and a drop would block bystanders. Each raises an anomaly, and the manual lists it. No test was found in which four hosts exhaust the shared budget |
 | It forwards at the steps of one packet or search, or at a message's size | **No** | The resource is finite, but the sender alone reaches it, so the reason for forwarding does not apply. By default a sender can thus get a `drop` signature through, with an anomaly |
-| A server forgets a connection silently, or a RST overtakes a shifted segment | Yes | The detector sees an ordinary echo, which `IdsSynCookieTest` requires to pass. The evidence is a model of the older kernel |
-| The cookie of an earlier handshake | **No** | The detector has seen that handshake, so the inputs differ, and no resource is named against keeping its offset for two minutes |
-| An echo stalls after a lost RST or both FINs | **In part** | A lost and a delivered RST look alike, and the cookie test requires the drop. The rule has since been undone, which ends the stall |
+| A SYN cookie of Linux before 7.3 hides a signature only in narrow cases | **No** | An echo does look like the attack once the server has silently forgotten the connection. But the detector has seen an earlier handshake, and the rule stalled ordinary connections. It was undone, and the whole fault is a known issue again |
+| A signing server with SYN cookies must not forget a connection silently | Yes | The attack equals the retransmission after a lost ACK, which `IdsLinuxSignatureTest` requires to pass. The stall after an ignored RST is a known issue |
 | A signed segment with URG or SYN data is lost | **No** | The manual states it, but there is neither an argument nor a test |
 | Another protocol's rules do not see a TLS hello | Yes, as no fault | The hello is no message of that protocol. Rules for `tls` and `tcp` see it, which a test asserts |
 | A backlog of over 8 MiB skips alerts in the export | **No** | The other collector has them, and the size is that of a chunk. The manual no longer has the exception |
@@ -109,4 +114,4 @@ A limit is inherent if two histories give the same input and need opposite resul
 | A subscriber without a reputation row gets only alerts | Yes | `max_sources` is finite, and `ScanUntrackedTest` asserts no block |
 | Two voters with one directory need `recover` | Yes | The missing two directories may have restarted the group. `OneOfTwoVotersConfirmsNothingThatTheOtherCouldUndo` asserts the wait |
 
-Each claim that does not hold now has a line in the README's known issues. Only the gradual flood had one before, and only it has an expected-failure test.
+Each claim that does not hold now has a line in the README's known issues. Only the gradual flood and the SYN cookie have an expected-failure test.
