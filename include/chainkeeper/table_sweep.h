@@ -1,6 +1,7 @@
 // Visits every row of a table in steps, so that packets pass between them.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <functional>
 #include <string_view>
@@ -40,12 +41,20 @@ class TableSweep {
   void start(Context& context) {
     if (const auto row = cursor_.find({})) row.erase();
     Cursor cursor{.start_time = context.get_time()};
-    if (run_step(cursor, context)) *cursor_.insert({}, context.get_time() + Duration{1}) = cursor;
+    if (!run_step(cursor, context)) return;
+    // A sweep waits for no packet, so all its steps are due even while a gateway is silent.
+    const Time until = context.get_progress().complete_until;
+    const Time base_time = until < cursor.start_time
+                               ? std::max(until - Duration{kMaxStepCount}, Time{})
+                               : cursor.start_time;
+    *cursor_.insert({}, base_time + Duration{1}) = cursor;
   }
 
   bool is_running() const { return cursor_.get_row_count() != 0; }
 
  private:
+  static constexpr std::int64_t kMaxStepCount = UINT32_MAX / kSlotsPerStep + 1;
+
   struct Cursor {
     Time start_time;
     std::uint64_t slot = 0;

@@ -105,6 +105,19 @@ class CallbackBudgetTest : public testing::Test {
   std::optional<Harness> harness;
 };
 
+TEST_F(CallbackBudgetTest, SweepEndsWhileAGatewayIsSilent) {
+  start_chain().use_live_clock();
+  insert_rows(20'000);
+  harness->advance_time(1s);
+  harness->hold_progress(harness->get_time());
+  harness->advance_time(1s);
+  int visit_count = 0;
+  callbacks.visit = [&](BudgetTable&, std::uint64_t, Time) { ++visit_count; };
+  start_sweep();
+  harness->advance_time(1s);
+  EXPECT_EQ(visit_count, 20'000);
+}
+
 TEST_F(CallbackBudgetTest, SweepVisitsEachRowOnceAcrossAFailover) {
   for (const bool has_live_clock : {false, true}) {
     if (start_chain(); has_live_clock) harness->use_live_clock();
@@ -129,16 +142,13 @@ TEST_F(CallbackBudgetTest, SweepVisitsEachRowOnceAcrossAFailover) {
 TEST_F(CallbackBudgetTest, SecondStartOfASweepVisitsEveryRowAgain) {
   start_chain().use_live_clock();
   insert_rows(5000);
-  std::map<Time, int> visit_counts;
-  callbacks.visit = [&](BudgetTable&, std::uint64_t, Time time) { ++visit_counts[time]; };
-  harness->hold_progress(harness->get_time());
+  int visit_count = 0;
+  callbacks.visit = [&](BudgetTable&, std::uint64_t, Time) { ++visit_count; };
+  start_sweep();
+  EXPECT_EQ(std::exchange(visit_count, 0), 1024);
   start_sweep();
   harness->advance_time(1s);
-  start_sweep();
-  harness->hold_progress(kNever);
-  harness->advance_time(1s);
-  EXPECT_EQ(visit_counts.begin()->second, 1024);
-  EXPECT_EQ(visit_counts.rbegin()->second, 5000);
+  EXPECT_EQ(visit_count, 5000);
 }
 
 TEST_F(CallbackBudgetTest, ReportedCostEndsTheTimersOfAProgressRecord) {
