@@ -11,11 +11,10 @@ That saved the datagrams, but [delivered data to another subscriber](retried-fra
 
 **Rejected on paper.** Holding every later fragment while a gateway is silent: a dead gateway would delay them all for 30 s.
 
-**Left to try.** A retry keeps the fragment's first arrival time, and the NAT compares that with the first fragment's. That needs all of these:
+**Left to try.** A retry keeps the fragment's first arrival time, which the NAT [compares with its datagram's](fragment-joins-datagram-of-other-time.md). That needs all of these:
 
 - The retrying gateway holds the partition's progress at that time. Otherwise the leader raises the arrival time to `complete_until`, or expires the fragment, as soon as the stalled gateway has caught up.
 - Retries are far less than 1 s apart. Otherwise the progress that one orphan holds makes the next one early, and the lag never ends.
 - The leader does not take that gateway for a late one (`ProgressTracker`), and the gateway's overload detection ignores the fragment's age (`InputLag`, `PacketScheduler`).
-- The NAT's row has the first fragment's arrival time.
 
 **Test.** `tests/known_issues/history/fragments_two_gateways.py`, also with `--pause`, is expected to fail.

@@ -56,7 +56,8 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
     if (!acquire_quota(make_quota_key(key, translation.address), key.direction)) {
       return Translation::from_drop(DropReason::kFragmentQuota);
     }
-    datagram = datagrams_.insert(key, get_idle_deadline(packet.time, config_.fragment_timeout));
+    datagram =
+        datagrams_.insert(key, get_idle_deadline(packet.arrival_time, config_.fragment_timeout));
     datagram->translated_address = translation.address;
     if (packet.is_outbound()) {
       datagram->translated_ip_id = ip_ids_.allocate_ip_id(packet, translation, context);
@@ -70,7 +71,13 @@ Translation FragmentTable::add_first_fragment(const Packet& packet, Translation 
 
 Translation FragmentTable::translate_later_fragment(const Packet& packet, Context& context) {
   const DatagramRow datagram = datagrams_.find(make_datagram_key(packet));
-  if (!datagram) return Translation::from_drop(DropReason::kUnknownFragment);
+  // While a gateway is late, overdue rows stay and old fragments follow new ones. A fragment of
+  // another time can belong to another subscriber's datagram with the same identification.
+  if (!datagram || packet.arrival_time > datagram.get_deadline() ||
+      packet.arrival_time <
+          get_last_arrival_time(datagram, packet.time) - config_.fragment_timeout) {
+    return Translation::from_drop(DropReason::kUnknownFragment);
+  }
   if (queues_.is_complete(datagram.get_key())) {
     // Only a duplicate fits. Any other fragment belongs to a datagram with a reused identification.
     const int remaining_byte_count =
@@ -88,13 +95,27 @@ void FragmentTable::forward_fragment(const DatagramRow& datagram, const Packet& 
                                      Context& context) const {
   if (packet.is_outbound()) context.set_ip_id(datagram->translated_ip_id);
   if (queues_.is_complete(datagram.get_key())) return;
+  const Time arrival_time =
+      packet.fragment_offset == 0
+          ? packet.arrival_time
+          : std::max(packet.arrival_time, get_last_arrival_time(datagram, packet.time));
   const bool is_next_fragment = packet.fragment_offset == datagram->contiguous_byte_count;
   if (is_next_fragment) datagram->contiguous_byte_count += packet.payload_byte_count;
   const bool is_complete = is_next_fragment && !packet.has_more_fragments;
   if (is_complete) requeue_datagram(datagram, is_complete);
-  refresh_deadline(datagram, packet.time,
-                   is_complete ? std::min(kCompleteDatagramTimeout, config_.fragment_timeout)
-                               : config_.fragment_timeout);
+  refresh_deadline(datagram, arrival_time, get_timeout(is_complete));
+}
+
+Duration FragmentTable::get_timeout(bool is_complete) const {
+  return is_complete ? std::min(kCompleteDatagramTimeout, config_.fragment_timeout)
+                     : config_.fragment_timeout;
+}
+
+// Invariant: the deadline of `datagram` follows the latest arrival time of its fragments.
+// `now` bounds the result after a reload has shortened the timeout.
+Time FragmentTable::get_last_arrival_time(const DatagramRow& datagram, Time now) const {
+  const Duration timeout = get_timeout(queues_.is_complete(datagram.get_key()));
+  return std::min(now, get_refresh_time(datagram.get_deadline(), timeout));
 }
 
 void FragmentTable::requeue_datagram(const DatagramRow& datagram, bool is_complete) const {

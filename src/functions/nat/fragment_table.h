@@ -56,6 +56,8 @@ class FragmentTable {
   void release_quota(const DatagramRow& datagram);
   void requeue_datagram(const DatagramRow& datagram, bool is_complete) const;
   void forward_fragment(const DatagramRow& datagram, const Packet& packet, Context& context) const;
+  Duration get_timeout(bool is_complete) const;
+  Time get_last_arrival_time(const DatagramRow& datagram, Time now) const;
 
   const NatConfig& config_;
   DatagramQueues& queues_;

@@ -56,11 +56,46 @@ TEST_F(NatWaitingPacketTest, LaterFragmentFindsItsDatagram) {
   const std::uint16_t ip_id = get_ip_id(send_outbound(outbound.at(0)).bytes);
   ASSERT_EQ(get_verdict(send_inbound(inbound.at(0))), kForwarded);
   wait_in_gateway(30s);
+  const std::vector<HarnessResult> results =
+      harness_->send_batch({{Direction::kOutbound, outbound.at(1), false, 30s},
+                            {Direction::kInbound, inbound.at(1), false, 30s}});
   EXPECT_EQ(
-      send_outbound(outbound.at(1)).bytes,
+      results.at(0).bytes,
       fragment_packet(build_packet({public_end, kServer, kUdp, "0123456789abcdef"}), 16, ip_id)
           .at(1));
-  EXPECT_EQ(send_inbound(inbound.at(1)).bytes, build_two_fragments(kServer, kClient).at(1));
+  EXPECT_EQ(results.at(1).bytes, build_two_fragments(kServer, kClient).at(1));
+  end_wait();
+  advance_time(1h);
+  expect_empty_tables();
+}
+
+// It can belong to another subscriber's datagram, whose first fragment is in the stalled gateway.
+TEST_F(NatWaitingPacketTest, OverdueDatagramGetsNoFragmentThatArrivedAfterItsDeadline) {
+  const std::vector<PacketBytes> fragments = build_two_fragments(kServer, open_flow(kUdp));
+  for (const std::size_t fragment_count : {1, 2}) {
+    for (std::size_t index = 0; index < fragment_count; ++index)
+      ASSERT_EQ(get_verdict(send_inbound(fragments.at(index))), kForwarded);
+    wait_in_gateway(15s);
+    EXPECT_EQ(get_verdict(send_inbound(fragments.at(1))), "unknown_fragment") << fragment_count;
+  }
+}
+
+TEST_F(NatWaitingPacketTest, WaitingFragmentJoinsOnlyADatagramOfItsOwnTime) {
+  const std::vector<PacketBytes> fragments = build_two_fragments(kServer, open_flow(kUdp));
+  const auto send_fragment = [&](std::size_t index, Duration wait) {
+    return get_verdict(
+        harness_->send_batch({{Direction::kInbound, fragments.at(index), false, wait}}).at(0));
+  };
+  wait_in_gateway(20s);
+  for (const Duration first_wait : {17s, 3s, 10s}) {
+    for (const Duration gap : {-1900ms, 0ms, 1900ms}) {
+      ASSERT_EQ(send_fragment(0, first_wait), kForwarded);
+      EXPECT_EQ(send_fragment(1, first_wait + 2100ms), "unknown_fragment");
+      EXPECT_EQ(send_fragment(1, first_wait - 2100ms), "unknown_fragment");
+      EXPECT_EQ(send_fragment(1, first_wait + gap), kForwarded);
+    }
+  }
+  EXPECT_EQ(send_fragment(1, 15s), "unknown_fragment");  // Nor is it a duplicate.
   end_wait();
   advance_time(1h);
   expect_empty_tables();
