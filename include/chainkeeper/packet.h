@@ -49,9 +49,6 @@ enum class DropState : std::uint8_t {
   kNone,
   kRefused,      // Dropped by policy or at a limit.
   kUnreachable,  // Dropped because nothing is at its destination, such as an unmapped public port.
-  // A later fragment whose first one may still wait at another gateway. If the chain's first
-  // function drops it so, its gateway may submit it again. Later functions see kRefused.
-  kEarlyFragment,
 };
 
 struct Packet {

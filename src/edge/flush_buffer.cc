@@ -98,7 +98,6 @@ void FlushBuffer::deliver_packet(const HeldPacket& packet, Handler release) cons
   outcome.packet = bytes.first(outcome.packet.size());
   outcome.generated = bytes.subspan(outcome.packet.size(), outcome.generated.size());
   outcome.open_ports = nullptr;
-  outcome.early_fragment = {};
   outcome.waiver = nullptr;
   PayloadWaiver waiver;
   if (outcome.refused != nullptr) {

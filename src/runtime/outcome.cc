@@ -147,8 +147,6 @@ void MergedActions::apply_next(MutableByteView body, Outcome& outcome, ByteWrite
     if (action.kind == ActionKind::kTranslate) return;
     if (action.kind == ActionKind::kDrop && outcome.verdict == Verdict::kForward) {
       set_drop(outcome, action.stage, action.code);
-      if (action.port == static_cast<std::uint16_t>(DropState::kEarlyFragment)) [[unlikely]]
-        outcome.early_fragment = trim_to_ip_length(body);
     } else if (is_family_action(action.kind)) {
       outcome.is_nat64 = true;
       family_change_.add_action(action, body);

@@ -53,7 +53,6 @@ struct Outcome {
   Duration reported_cost{};  // The sum for all functions; see Context::report_cost.
   // An unaligned PortBitmap, valid like the views; see Context::report_open_ports.
   const std::uint8_t* open_ports = nullptr;
-  ByteView early_fragment;  // The packet, if it was dropped with DropState::kEarlyFragment.
 };
 
 // The fixed-size fields of an Outcome, without padding.

@@ -122,6 +122,13 @@ void ControlPlane::poll_client(Client& client) {
   const std::string bytes = encode_spec(write->second);
   const auto known = std::ranges::find(writes_, bytes, &SpecWrite::bytes);
   const SpecWrite* parent = client.known_writes.empty() ? nullptr : client.known_writes.back();
+  // The copy of a store node continues the write that it differs from only in this mark.
+  ClusterSpec original = write->second;
+  original.is_unconfirmed_copy.value = !original.is_unconfirmed_copy.value;
+  if (const auto found = std::ranges::find(writes_, encode_spec(original), &SpecWrite::bytes);
+      found != writes_.end()) {
+    parent = &*found;
+  }
   stored_specs_.push_back(known != writes_.end()
                               ? &*known
                               : &writes_.emplace_back(SpecWrite{write->second, bytes, parent}));
