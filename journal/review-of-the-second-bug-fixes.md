@@ -1,6 +1,6 @@
 # Review of the tests and limits of the second bug fixes
 
-An independent model-run review of each existing test that was changed or deleted from 8d3b8617 to 421d5c3f, and of each limit that those commits claim.
+An independent model-run review of each existing test that was changed or deleted from 8d3b8617 to 57a5afe0, and of each limit that those commits claim.
 Every verdict comes from reading: nothing was built or run, and no test was changed. Tests that only gained cases, and the unreleased golden file of protocol 8, are omitted.
 
 ## Weaker
@@ -71,6 +71,9 @@ Every verdict comes from reading: nothing was built or run, and no test was chan
 | `bottleneck_model.h`, `FloodThatRisesGradually…`, `test_fragments_of_one_datagram…` | Shared code | As strict |
 | `LossRecordTest`, `GroupIndexTest`, `GroupRangeTest` | They follow new interfaces | As strict |
 | `LinuxHost`, tests that run `key` or `upgrade` | A wait for the route; a network namespace | As strict. Both remove a race of the set-up |
+| `LaterFragmentFindsItsDatagram` | Its fragments have waited for the 30 s | As strict. They had arrived 30 s late, so the old test asserted the bug |
+| `SecondStartOfASweepVisitsEveryRowAgain` (new) | The second start follows at once | As strict, with the same counts. Held progress no longer suspends a sweep |
+| `ControlPlane`, history of the description | A marked copy continues the write that it copies | As strict. It must equal that write apart from the mark |
 
 ## Changed, and undone with their fixes
 
